@@ -47,7 +47,14 @@ Neither would help a large fleet. Twenty-five restores a day leave 700 wiped pho
 
 ## What it costs
 - Each such job takes 0.3% of what a phone allows. One for hourly jobs logs 24 releases a day, and a reader fetches one for each period that a release spans.
-- A schema that too few check-ins have is withheld, and its apps pass for silent. So a release can be marked as a rollout begins, while between about 750 and 1,200 of a period's check-ins have the new schema.
 - A short release has the noise of its own count, about 150 phones, where it had its share of a day's.
 - A count on `check_ins` says "at least" in rows with under ten times the silent phones. It does lack those check-ins.
-- A deployment has no such job until the next is created that needs one. Until then a rollout marks its running jobs, and its short releases go by the day before.
+
+## What is left
+A cohort needs about 1,200 check-ins to be released, so privacy hides which schema fewer have.
+
+- **AN75b.** Withheld apps pass for silent, even if their schema is newer. A mark is false then, and is needed if the same number have an older one.
+- **AN72b.** In hours with under 2,500 check-ins all could be withheld. Those hours go by the last census, since the other choice is to mark every quiet hour of a healthy fleet. So do the short releases of a job that was logged earlier and not created again.
+
+## Results
+`unmarked_intervals_and_lower_bounds_hold_on_any_fleet` now goes through this rule, with newer apps in its fleets. Of its 28 kinds of claim, the worst holds 96.3% of the time, 5.7 standard errors over the bar.

@@ -5,7 +5,7 @@ use std::fs;
 use deployment::Options;
 use front::api::Lack;
 use phone::{Limits, Schema};
-use protocol::{Hash, Job};
+use protocol::{Entry, Hash, Job};
 use query::Caveat;
 use question::Notes;
 
@@ -185,4 +185,21 @@ async fn a_front_logs_a_count_of_respondents_for_each_job_that_no_other_will_do_
         found.sort_by_key(|it| expected.iter().position(|wanted| wanted == it));
         assert_eq!(found, expected, "{name}");
     }
+}
+
+/// It is logged by hand, as an earlier release left it.
+#[tokio::test(flavor = "multi_thread")]
+async fn creating_a_running_job_again_logs_the_count_of_its_respondents() {
+    let stage = Stage::start(Options::default()).await;
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '6h') {LOW_SCORES}");
+    let job = Entry::Job(query::compile("six", &sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap());
+    crate::running::log(&stage.site, std::slice::from_ref(&job)).await;
+    stage.advance_to(START.plus(7)).await;
+    for front in stage.fronts() {
+        persist(async || front.job("six").await).await;
+    }
+    fs::write(stage.site.path("six.sql"), sql).unwrap();
+    assert!(eventually(|| stage.site.run("job create six.sql")).contains(&job.id().to_string()));
+    let counting = persist(async || stage.api.job("respondents-6h").await).await;
+    assert_eq!(counting.summary.slots.start, START.plus(24));
 }

@@ -177,6 +177,33 @@ impl Logged {
     }
 }
 
+#[cfg(test)]
+impl Logged {
+    /// For the release of `job` over one day, if the log has only this `census` and this count of the day's `respondents`.
+    pub(super) fn measured_by(job: &Job, context: Context, census: Source, respondents: Source) -> Self {
+        let (slots, check_ins) = (respondents.entry.slots, respondents.uploads);
+        let size = Notes::of(job).schema_size.filter(|_| Caveat::depends_on_apps(job));
+        let is_ample = super::sources::is_ample(&respondents.job.scheduled(slots).unwrap(), check_ins);
+        Self {
+            context,
+            days: Vec::from_iter((census.entry.slots == slots).then(|| census.clone())),
+            parts: vec![Part {
+                slots,
+                check_ins,
+                census: Some(census),
+                awaits_census: false,
+                respondents: Sources {
+                    charged: Vec::from_iter(is_ample.then_some(respondents)),
+                    ..Sources::default()
+                },
+                is_late: false,
+            }],
+            needed: size.map(|size| Needed { size, is_enough: true, follows_older: true }),
+            ..Self::default()
+        }
+    }
+}
+
 /// What is known of the check-ins of a [`Part`].
 struct Found {
     silent: Silent,

@@ -98,14 +98,24 @@ pub(super) async fn log(
                 "this very job was logged and retired, which is for good; give it another start or name";
             return Err(Problem::new(StatusCode::CONFLICT, "retired", detail));
         }
-        // A restore may have lost them.
-        return store_lists(shared, lists).await.map(|()| report);
+        // A restore may have lost them, and an earlier release logged no count of respondents.
+        store_lists(shared, lists).await?;
+        if shared.read(|catalog| Ok(Slot::at(catalog.position().time()) < job.slots.end))? {
+            log_measuring(shared, &job, token).await?;
+        }
+        return Ok(report);
     }
     shared.check_lists(&job, &lists).await?;
     // Blobs are kept for good, so none is stored for a job that plainly has no room.
     shared.admit(&job).await?;
     store_lists(shared, lists).await?;
     // These come first, so that a request that fails in between and is repeated leaves the job with them.
+    log_measuring(shared, &job, token).await?;
+    append(shared, &job, token).await
+}
+
+/// Logs the jobs that `job` needs and the deployment lacks, if there is room for them.
+async fn log_measuring(shared: &Shared, job: &Arc<CheckedJob>, token: &str) -> Result<(), Problem> {
     for _ in 0..MAX_MEASURING {
         let (neighbours, needy) = (shared.read(|catalog| Ok(shared.neighbours(catalog)))?, job.clone());
         let Some(Measuring { job, replaced }) = compute(move || Ok(neighbours.measuring_for(&needy))).await?
@@ -116,14 +126,14 @@ pub(super) async fn log(
             shared.ledger.change(&Change::RetireJobs(replaced)).await.map_err(ledger_down)?;
             shared.catch_up().await?;
         }
-        // It conflicts if another was logged meanwhile. The job's own admission says whether that one will do.
+        // It conflicts if another was logged meanwhile. A new job's own admission says whether that one will do.
         if let Some(problem) =
             append(shared, &job, token).await.err().filter(|it| it.status != StatusCode::CONFLICT)
         {
             return Err(problem);
         }
     }
-    append(shared, &job, token).await
+    Ok(())
 }
 
 async fn store_lists(shared: &Shared, lists: Vec<Bytes>) -> Result<(), Problem> {

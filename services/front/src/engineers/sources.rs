@@ -73,7 +73,8 @@ impl Sources {
     /// this `size`. They are all of one job, which if possible began no later than `since`.
     pub fn of_respondents(catalog: &Catalog, slots: Slots, size: Option<i64>, since: Option<Slot>) -> Self {
         let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(slots));
-        let is_useful = |it: &Scheduled<'_>| slots.covers(it.slots) && is_ample(catalog, it);
+        let is_useful =
+            |it: &Scheduled<'_>| slots.covers(it.slots) && is_ample(it, uploads_in(catalog, it.slots));
         let of = |job: &Arc<CheckedJob>| {
             let mut found = Self::default();
             found.add(catalog, job, slots, is_useful);
@@ -116,7 +117,9 @@ impl Sources {
                     may_be_lost: catalog.draft_is_lost(&entry),
                 }),
                 Err(standing) if !standing.is_final() => {
-                    _ = self.coming.insert(release.slots, is_ample(catalog, release))
+                    _ = self
+                        .coming
+                        .insert(release.slots, is_ample(release, uploads_in(catalog, release.slots)))
                 }
                 _ => {}
             }
@@ -145,7 +148,7 @@ impl Needed {
     }
 }
 
-/// Whether `release` has so many check-ins that a cohort of them all is sure to be in it.
-fn is_ample(catalog: &Catalog, release: &Scheduled<'_>) -> bool {
-    uploads_in(catalog, release.slots) / 2 >= release.calibration.threshold
+/// Whether a cohort of all its so many `uploads` is sure to be in `release`.
+pub(super) fn is_ample(release: &Scheduled<'_>, uploads: u64) -> bool {
+    uploads / 2 >= release.calibration.threshold
 }

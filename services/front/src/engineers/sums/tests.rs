@@ -1,17 +1,17 @@
 //! Releases and sums against the true events of made-up fleets. The counting is the phones', and the noise the aggregators'.
 //! All of it is seeded.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use privacy::Noise;
-use protocol::{CheckedJob, CohortKey, Day, Hash, Release, Row, Slot};
-use query::{Caveat, Schema, coverage::Census};
+use protocol::{CheckedJob, CohortKey, Day, Hash, Release, ReleaseEntry, Row, Slot};
+use query::{Caveat, Schema};
 use question::{Notes, Question, Value};
 
-use super::super::silent::Cause;
+use super::super::sources::Source;
 use crate::api::{
-    Context, Coverage, Denominator, Estimate, Export, Format, Rate, ReleaseReport, ReleaseStanding,
-    ReleaseSummary, Selection, Silent, label, sum,
+    Context, Coverage, Estimate, Export, Format, Logged, Rate, ReleaseReport, ReleaseStanding,
+    ReleaseSummary, Selection, label, sum,
 };
 
 mod fleets;
@@ -38,6 +38,8 @@ struct Crowd {
     can_answer: bool,
     /// Their app has an older schema, so they answer only the job that measures coverage.
     has_old_app: bool,
+    /// Otherwise its schema is larger than the job's by so much.
+    newer_by: i64,
 }
 
 const CALM: Crowd = Crowd {
@@ -50,6 +52,7 @@ const CALM: Crowd = Crowd {
     delay: 1,
     can_answer: true,
     has_old_app: false,
+    newer_by: 0,
 };
 
 /// A check-in of a crowd's phone, or one of its warnings.
@@ -61,8 +64,8 @@ impl question::Row for &Columns {
     }
 }
 
-/// A job, and the one that measures its coverage.
-struct Jobs([CheckedJob; 2]);
+/// A job, the one that measures its coverage, and one that counts its respondents.
+struct Jobs([CheckedJob; 3]);
 
 impl Jobs {
     fn grouped_by(keys: &str) -> Self {
@@ -78,10 +81,9 @@ impl Jobs {
             "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {numbers} FROM warnings {clauses}"
         );
         let schema: Schema = SCHEMA.parse().unwrap();
-        let jobs = [
-            query::compile("a", &sql, &schema, Slot(0)).unwrap(),
-            query::coverage::job("b", Slot(0), &schema),
-        ];
+        let job = query::compile("a", &sql, &schema, Slot(0)).unwrap();
+        let respondents = query::respondents::job_for(&job, Day(0), &schema).unwrap();
+        let jobs = [job, query::coverage::job("b", Slot(0), &schema), respondents];
         Self(jobs.map(|job| job.check_for(false).unwrap()))
     }
 
@@ -93,37 +95,57 @@ impl Jobs {
 
     /// Phones check in evenly, and the job is not on offer in so many hours.
     fn day(&self, day: Day, fleet: &[Crowd], hours_missed: u32, noise: &mut Noise) -> ReleaseReport {
-        let [job, measuring] = &self.0;
+        self.day_after(day, (day, fleet), fleet, hours_missed, noise)
+    }
+
+    /// The same, if the last release of coverage is of the day and the fleet that are `measured`.
+    fn day_after(
+        &self,
+        day: Day,
+        measured: (Day, &[Crowd]),
+        fleet: &[Crowd],
+        hours_missed: u32,
+        noise: &mut Noise,
+    ) -> ReleaseReport {
+        let [job, measuring, counting] = &self.0;
         let platforms = fleet.iter().map(|it| it.platform).fold(1, i64::max);
         let schema = SCHEMA.replacen("to = 1", &format!("to = {platforms}"), 1);
         let caveats = Caveat::outgrown(job, &schema.parse().unwrap());
         let domains: Vec<_> = job.dimensions.iter().map(|it| it.domain.clone()).collect();
         let (check_ins, missed) =
             (fleet.iter().map(|it| it.phones).sum(), |all| all * u64::from(hours_missed) / 24);
-        let census =
-            Census::of(measuring, &release(measuring, day, fleet, |it| (it.phones, 1), noise)).unwrap();
-        let can_answer = census.share(check_ins);
-        let mut silent = Silent::default();
-        silent.add_skipping(Cause::Sdk, &census, check_ins, check_ins);
-        if Caveat::depends_on_apps(job) {
-            let old = census.share_maybe_older_than(Notes::of(job).schema_size.unwrap()).unwrap();
-            silent.add(Cause::App, census.slots, old.scaled(check_ins as f64));
-        }
+        let census = release(measuring, measured.0, measured.1, |it| (it.phones, 1), noise);
+        let own_noise = &mut Noise::from_seed(Hash::of(&protocol::encode(&census)).0);
+        let respondents = release(counting, day, fleet, |it| (it.phones, 1), own_noise);
+        let source = |job: &CheckedJob, day: Day, fleet: &[Crowd]| Source {
+            job: job.clone().into(),
+            entry: ReleaseEntry {
+                job: job.id(),
+                slots: day.slots(),
+                share: privacy::Fraction::ONE,
+                numbers: Hash::default(),
+                is_too_large: false,
+            },
+            uploads: fleet.iter().map(|it| it.phones).sum(),
+            may_be_lost: false,
+        };
         let coverage = Coverage {
-            silent,
             has_grown: platforms > 1,
             check_ins,
             check_ins_missed: missed(check_ins),
-            denominator: Denominator::PhoneDays,
-            has_schema: census.share_with_schema_of(job),
-            censuses: vec![Arc::new(census)],
             ..Coverage::default()
         };
+        let context = Context { can_answer: None, coverage, caveats, hours_missed };
+        let logged = Logged::measured_by(
+            job,
+            context,
+            source(measuring, measured.0, measured.1),
+            source(counting, day, fleet),
+        );
         let asked =
             |it: &Crowd| (if it.has_old_app { 0 } else { it.warned - missed(it.warned) }, it.warnings);
-        let (release, context) =
-            (release(job, day, fleet, asked, noise), Context { can_answer, coverage, caveats, hours_missed });
-        label(job, &domains, &release, Hash::default(), context).unwrap()
+        let release = release(job, day, fleet, asked, noise);
+        label(job, &domains, &release, Hash::default(), logged.with(&[census, respondents], job)).unwrap()
     }
 
     /// Of the `week`, less any release that is `lost`.
@@ -159,6 +181,7 @@ fn release(
 ) -> Release {
     let (question, mut sums) =
         (job.question.parse::<Question>().unwrap(), BTreeMap::<CohortKey, Vec<u64>>::new());
+    let size = Notes::of(job).schema_size.unwrap();
     for crowd in fleet.iter().filter(|it| it.can_answer) {
         let carried = format!("day_{}_covered", crowd.delay);
         let columns =
@@ -166,7 +189,7 @@ fn release(
         let columns = columns
             .into_iter()
             .chain([("hours_covered", 24), (&carried, 1)])
-            .chain(crowd.has_old_app.then_some(("schema_size", 0)));
+            .chain([("schema_size", if crowd.has_old_app { 0 } else { size + crowd.newer_by })]);
         let [allowed, blocked] = [0, 1].map(|is_blocked| {
             let columns = columns.clone().chain([("is_blocked", is_blocked)]);
             Columns(columns.map(|(name, it)| (name.into(), Value::Integer(it))).collect())
@@ -407,6 +430,22 @@ fn no_rate_reaches_below_zero_however_little_of_a_retired_jobs_day_was_asked_for
     assert!(rates.len() > 12 && rates.iter().all(holds), "{rates:?}");
 }
 
+#[test]
+fn a_release_goes_by_its_own_respondents_whatever_the_last_census_showed() {
+    let jobs = Jobs::grouped_by("platform");
+    let [newer, old, skipping] = [(3, false, true), (0, true, true), (0, false, false)]
+        .map(|(newer_by, has_old_app, can_answer)| Crowd { newer_by, has_old_app, can_answer, ..CALM });
+    for seed in 0..30 {
+        let noise = &mut Noise::from_seed([seed; 32]);
+        for before in [CALM, old, skipping] {
+            for (other, is_short) in [(CALM, false), (newer, false), (old, true), (skipping, true)] {
+                let report = jobs.day_after(Day(9), (Day(8), &[CALM, before]), &[CALM, other], 0, noise);
+                assert_eq!(report.rows[0].estimates[1].at_least, is_short, "{report:?}");
+            }
+        }
+    }
+}
+
 /// New installations send their events on the next day, so the first fleet's count is whole. The second has wiped phones, whose
 /// events are lost. Both send empty uploads. See journal/counting-respondents.md.
 #[test]
@@ -418,4 +457,25 @@ fn known_issue_an70b_new_installations_mark_no_count() {
     let [whole, short] = [installed, wiped].map(|it| jobs.week(&[CALM, it], 0));
     assert_eq!(whole, short);
     assert!(!whole[0].rows[0].estimates[1].at_least, "whole, and marked");
+}
+
+#[test]
+#[should_panic(expected = "short, and unmarked")]
+fn known_issue_an72b_a_few_check_ins_lack_the_old_apps_that_the_last_census_did_not_see() {
+    let few = Crowd { phones: 1100, warned: 1100, warnings: 8, ..CALM };
+    let fleet = [few, Crowd { has_old_app: true, ..few }];
+    let noise = &mut Noise::from_seed([0; 32]);
+    let report = Jobs::grouped_by("platform").day_after(Day(9), (Day(8), &[CALM]), &fleet, 0, noise);
+    assert!(holds(&with_truth(&report, &fleet, 1)[0]), "short, and unmarked");
+}
+
+#[test]
+#[should_panic(expected = "whole, and marked")]
+fn known_issue_an75b_a_few_apps_with_a_newer_schema_mark_no_count() {
+    let fleet = [CALM, Crowd { phones: 1000, warned: 0, newer_by: 3, ..CALM }];
+    let (jobs, noise) = (Jobs::grouped_by("platform"), &mut Noise::from_seed([0; 32]));
+    for _ in 0..10 {
+        let report = jobs.day_after(Day(9), (Day(8), &[CALM]), &fleet, 0, noise);
+        assert!(!report.rows[0].estimates[1].at_least, "whole, and marked");
+    }
 }

@@ -62,7 +62,8 @@ impl Week {
             let warnings =
                 move |it: &Crowd| it.warnings + if day == wave && it.region == region { 6 } else { 0 };
             let present = fleet.iter().filter(|it| it.platform < 2 || day >= grows);
-            present.map(|it| Crowd { warnings: warnings(it), ..*it }).collect()
+            // The apps that have the new value have a newer schema.
+            present.map(|it| Crowd { warnings: warnings(it), newer_by: it.platform / 2, ..*it }).collect()
         };
         let missed = |day| match day {
             1.. if day > retires => Err(ReleaseStanding::NotCollected),
