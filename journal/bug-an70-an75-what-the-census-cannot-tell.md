@@ -18,10 +18,11 @@ For AN74, a column is never negative if the job's range for it is not, and the s
 
 **Tests.** `respondents::an70_…` to `an75_…` in `commands`, and `an74_…` in `engineers/report.rs`.
 
-## Four more, which were suspected
+## Five more, which were suspected
 | Suspicion | Finding |
 |---|---|
 | A job with bounds that reads `was_reported` says that every SDK can answer | True: version 0.1 lacks the column, and skips it. Such a job now has `coverage` measure that share. The test is `respondents::a_job_with_bounds_…` |
 | A day by `event_date` allows only for late phone-days, and late actions come with none | True. A job that reads actions now allows for all that the thresholds can hide, which raises a region's upper end by about 9,000 uploads' worth at epsilon 1. The test is `a_day_allows_for_the_late_actions_…` |
 | `0a02a54c`'s SDK sends no late actions, and counts as able to answer | True, and it is [KD3](bug-kd3-late-actions.md) on those phones. One whose user acts late sends the same as one whose user never does, and no column tells its SDK from today's. KD3's row says so now |
+| After `tally release give-up` of a release of `coverage`, others say `coverage_pending` for ever | True. They now go without it. The test is `respondents::a_release_no_longer_waits_…` |
 | A sum over releases that are not out says "at least" | That is right. It happens only for hours that were asked for, or that lie before one which is out, and their uploads are missing from it. `lacks::a_sum_lacks_the_hours_…` has both cases |

@@ -2,10 +2,12 @@
 
 use std::fs;
 
+use anyhow::Context;
 use deployment::Options;
-use front::api::Lack;
+use front::api::{Lack, Logged};
+use ledger_client::given_up;
 use phone::{Limits, Schema};
-use protocol::{Entry, Hash, Job};
+use protocol::{Catalog, Entry, Hash, Job, ReleaseEntry};
 use query::Caveat;
 use question::Notes;
 
@@ -202,4 +204,30 @@ async fn creating_a_running_job_again_logs_the_count_of_its_respondents() {
     assert!(eventually(|| stage.site.run("job create six.sql")).contains(&job.id().to_string()));
     let counting = persist(async || stage.api.job("respondents-6h").await).await;
     assert_eq!(counting.summary.slots.start, START.plus(24));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_no_longer_waits_for_the_numbers_that_measure_it_once_those_are_given_up() {
+    let stage = start().await;
+    let job = create_measured(&stage, "n", "days = 1", LOW_SCORES).await;
+    check_in(&stage, 12, job, &[App::Own, App::Own]).await;
+    settle(&stage, START.plus(24), &["n"]).await;
+    let deployment = stage.site.deployment();
+    // What a reader makes of it without any of those numbers, once the log `is_ready`.
+    let unmeasured = async |is_ready: &dyn Fn(&Catalog, &[ReleaseEntry]) -> bool| {
+        persist(async || {
+            let mut log = Catalog::new(deployment.trust()?.into());
+            log.advance(deployment.ledger()?.follow(Default::default(), &log.trust().ledger).await?.0);
+            let job = &log.jobs().get(&job).context("it is behind")?.job;
+            let logged = Logged::of(&log, job, START.day().slots(), None);
+            let wanted = logged.wanted();
+            anyhow::ensure!(wanted.len() == 2 && is_ready(&log, &wanted), "it is behind");
+            Ok((wanted, logged.with(&[], job).caveats))
+        })
+        .await
+    };
+    let (wanted, caveats) = unmeasured(&|_, _| true).await;
+    assert_eq!(caveats, [Caveat::CoveragePending]);
+    crate::running::log(&stage.site, &Vec::from_iter(wanted.iter().map(given_up::entry))).await;
+    assert_eq!(unmeasured(&|log, wanted| wanted.iter().all(|it| given_up::is_logged(log, it))).await.1, []);
 }

@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
+use ledger_client::given_up;
 use privacy::METER_DAYS;
 use protocol::{Catalog, CheckedJob, Day, Job, Release, ReleaseEntry, Scheduled, Slot, Slots};
 use query::{
@@ -114,7 +115,7 @@ impl Sources {
                     job: job.clone(),
                     entry,
                     uploads: uploads_in(catalog, entry.slots),
-                    may_be_lost: catalog.draft_is_lost(&entry),
+                    may_be_lost: catalog.draft_is_lost(&entry) || given_up::is_logged(catalog, &entry),
                 }),
                 Err(standing) if !standing.is_final() => {
                     _ = self
