@@ -21,12 +21,15 @@ For each day that a release touches:
 1. If `coverage` measured those very hours, and shows one schema that is new enough, that is all, as before. That keeps the noise of a second job out of most daily releases.
 2. Otherwise the silent phones are the log's check-ins, less the respondents with the job's schema or a newer one. If that release is not at hand, every row lacks phones, and has `coverage_pending`.
 3. Hours with under twice the threshold in check-ins go by the last census's shares.
-4. After a job's 28th day, only a count that began no later shows that no wiped phone skips it. Without one, the older bound from the 28th day's census applies.
+4. A job that renews begins at midnight, so an hourly job's first releases can come before any count. Every row then lacks phones.
+5. After a job's 28th day, only a count that began no later shows that no wiped phone skips it. Without one, the older bound from the 28th day's census applies.
 
 The job has 4,096 cohorts around the size of the schema, so it is counted in a table, and outlives many schemas. A job for a schema beyond those gets another.
 
 **Jobs on check-ins** now name their schema. For one that was logged without, the least schema of any job logged since is enough, since schemas only grow. If there is none, only a fleet with one schema is whole.
 Phones of 0.1 answer such jobs, but skip the counts of respondents. So a job with no `WHERE` goes by its own `uploads` where those say more.
+
+An independent test of the first version found two faults. A new hourly job went by the day before until midnight (AN80), which is now the fourth step. And the demo's phones, which have no schema, were in no cohort, so its short releases said that 0% could answer (AN82). The tests are `respondents::an80_…` and `an82_…`.
 
 ## New installations
 An installation sends an empty upload on its first day, and its events on the next, so it makes no count short. A wiped phone sends empty uploads for 28 days, and its events are lost. Take two fleets that are the same until today:
@@ -53,8 +56,8 @@ Neither would help a large fleet. Twenty-five restores a day leave 700 wiped pho
 ## What is left
 A cohort needs about 1,200 check-ins to be released, so privacy hides which schema fewer have.
 
-- **AN75b.** Withheld apps pass for silent, even if their schema is newer. A mark is false then, and is needed if the same number have an older one.
-- **AN72b.** In hours with under 2,500 check-ins all could be withheld. Those hours go by the last census, since the other choice is to mark every quiet hour of a healthy fleet. So do the short releases of a job that was logged earlier and not created again.
+- **AN75b.** Withheld apps pass for silent, even if their schema is newer. A mark is false then, and is needed if the same number have an older one. Likewise phones of 0.1 pass for wiped ones, in a job on check-ins whose own `uploads` cannot show that they answered.
+- **AN72b.** In hours with under 2,500 check-ins all could be withheld. Those hours go by the last census, since the other choice is to mark every quiet hour of a healthy fleet. So do the short releases of a job that was logged earlier and not created again. If no `coverage` runs, nothing sees their old apps (AN81).
 
 ## Results
 `unmarked_intervals_and_lower_bounds_hold_on_any_fleet` now goes through this rule, with newer apps in its fleets. Of its 28 kinds of claim, the worst holds 96.3% of the time, 5.7 standard errors over the bar.

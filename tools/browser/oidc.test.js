@@ -89,7 +89,9 @@ withProvider("an engineer signs in, and owns the job that she creates", async (p
   assert.equal(summary.owner, "ada@example.com");
 
   const hers = await page.evaluate(() => sessionStorage.getItem("token"));
-  const fromJson = await call(hers, "jobs", { ...job, name: "from-json", notes: "" });
+  // Phones have no room for both at once.
+  const slots = { start: job.slots.end, end: 2 * job.slots.end - job.slots.start };
+  const fromJson = await call(hers, "jobs", { ...job, name: "from-json", notes: "", slots });
   assert.equal((await fromJson.json()).summary?.owner, "ada@example.com");
   assert.equal(await outcome(hers, "builds", {}), "wrong_role");
 });

@@ -59,7 +59,7 @@ pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
     let domain = Domain::Range { first: least, count: SIZES as u64 };
     let job = Job {
         name: if hours == 24 { "respondents-1d".into() } else { format!("respondents-{hours}h") },
-        question: question(least, least.checked_add(SIZES - 1)?).text(),
+        question: question(least, least.checked_add(SIZES - 1)?, schema.size()).text(),
         notes: notes.text(),
         dimensions: vec![Dimension { column: SCHEMA_SIZE.into(), domain }],
         counters: Vec::new(),
@@ -130,17 +130,22 @@ fn sizes(job: &Job) -> Option<(i64, i64)> {
         return None;
     };
     let last = first.checked_add_unsigned(count.checked_sub(1)?)?;
-    let asks_it = || job.question.parse().is_ok_and(|it: Question| it == question(*first, last));
+    let asks_it = || {
+        let asked = Notes::of(job).schema_size.map(|own| question(*first, last, own));
+        asked.is_some() && job.question.parse().ok() == asked
+    };
     (column == SCHEMA_SIZE && job.counters.is_empty() && job.releases.len() == 1 && asks_it())
         .then_some((*first, last))
 }
 
-fn question(least: i64, most: i64) -> Question {
+/// A phone that was given no schema skips nothing for want of one. As in coverage, it is taken to have the job's `own`.
+fn question(least: i64, most: i64, own: i64) -> Question {
     let size = || Expr::column(SCHEMA_SIZE);
     let within = Expr::Case(vec![
         (size().between(None, Some(least)), Expr::Value(Value::Integer(least))),
         (size().between(Some(most), None), Expr::Value(Value::Integer(most))),
-        (Expr::ONE, size()),
+        (size().between(None, None), size()),
+        (Expr::ONE, Expr::Value(Value::Integer(own.max(least).min(most)))),
     ]);
     of_every_check_in().selecting(SCHEMA_SIZE, within)
 }

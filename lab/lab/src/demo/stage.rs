@@ -10,7 +10,7 @@ use deployment::{Binaries, Cluster, Deployment, Loopback, Options, Shape, Topolo
 use front::api::{self, Role};
 use platform::{Clock, ClockPlan, Leg, real_ms};
 use protocol::{Day, Entry, Hash, Job, RunLength, Slot};
-use query::Schema;
+use query::{Schema, respondents};
 use tokio::time::sleep;
 
 use super::app::VERSIONS;
@@ -60,11 +60,12 @@ impl Stage {
         let deployment = init(&topology, folder.join("cluster"), options)?;
         let schema = Schema::EXAMPLE.parse()?;
         let compile = |(name, sql)| query::compile(name, sql, &schema, midnight);
+        let jobs = JOBS.map(compile).into_iter().collect::<Result<Vec<_>, _>>()?;
         let stage = Self {
             reader: deployment.api(Role::Reader)?,
             cluster: Cluster::start(deployment, Binaries::current()?)?,
             clock: Clock::follow(&plan)?,
-            jobs: [Ok(coverage(midnight)?)].into_iter().chain(JOBS.map(compile)).collect::<Result<_, _>>()?,
+            jobs: [measuring(&jobs, midnight, &schema)?, jobs].concat(),
             first_day,
             plan,
             _loopback: loopback,
@@ -87,7 +88,7 @@ impl Stage {
             })
             .await?;
         }
-        // Ours for coverage goes first, or a front would log the usual one.
+        // Ours for measuring go first, or a front would log the usual ones.
         for job in &self.jobs {
             patiently("create a job", async || Ok(engineer.create_job(job).await?)).await?;
         }
@@ -128,11 +129,15 @@ impl Stage {
     }
 }
 
-/// The usual one has too much noise to show that nearly all of so few phones can answer.
-fn coverage(start: Slot) -> Result<Job> {
+/// The jobs that measure `jobs`. The usual ones have too much noise to show that nearly all of so few phones can answer.
+fn measuring(jobs: &[Job], start: Slot, schema: &Schema) -> Result<Vec<Job>> {
+    let mut all = vec![query::coverage::job("coverage", start, schema)];
+    for job in jobs {
+        let is_served = all.iter().any(|it| respondents::serves(it, job));
+        all.extend(respondents::job_for(job, start.day(), schema).filter(|_| !is_served));
+    }
     let budget = Some(privacy::Budget { epsilon: 24.0, delta: 1e-6 });
-    Ok(Job { budget, k: 10, ..query::coverage::job("coverage", start, &query::Schema::EXAMPLE.parse()?) }
-        .calibrated()?)
+    all.into_iter().map(|job| Ok(Job { budget, k: 10, ..job }.calibrated()?)).collect()
 }
 
 /// Repeats `step` until it works, or far too long has passed.

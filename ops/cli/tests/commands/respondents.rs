@@ -6,7 +6,7 @@ use anyhow::Context;
 use deployment::Options;
 use front::api::{Lack, Logged};
 use ledger_client::given_up;
-use phone::{Limits, Schema};
+use phone::{Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
 use protocol::{Catalog, Entry, Hash, Job, ReleaseEntry};
 use query::Caveat;
 use question::Notes;
@@ -14,7 +14,8 @@ use question::Notes;
 use crate::{
     admission::{START, Stage},
     lacks::{check_in_with, create, create_measured, first, log, read, settle, start},
-    running::persist,
+    releases::Phones,
+    running::{persist, to_front, wait_until_offered},
     site::eventually,
 };
 
@@ -105,6 +106,43 @@ async fn an72_a_release_of_six_hours_goes_by_the_phones_of_those_hours() {
     let [skipped, healthy] = ["get six 7", "get six 11"].map(|it| read(&stage, it));
     assert_eq!((first(&skipped), skipped.can_answer.unwrap().value), (lacking(3), 0.5));
     assert_eq!((first(&healthy), healthy.caveats), (whole(6), vec![]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an80_no_release_is_whole_before_its_respondents_are_counted() {
+    let stage = start().await;
+    let plain = create(&stage, "plain", "days = 3", LOW_SCORES).await;
+    check_in(&stage, 12, plain, &[App::Own, App::Own]).await;
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '6h') {LOW_SCORES}");
+    let schema = Schema::EXAMPLE.parse().unwrap();
+    let job = query::compile("six", &sql, &schema, START.plus(30)).unwrap();
+    log(&stage, query::respondents::job_for(&job, START.plus(48).day(), &schema).unwrap()).await;
+    let job = log(&stage, job).await;
+    stage.advance_to(START.plus(30)).await;
+    check_in(&stage, 31, job, &[App::Own, App::Old]).await;
+    check_in(&stage, 55, job, &[App::Own, App::Own]).await;
+    settle(&stage, START.plus(60), &["six"]).await;
+    assert_eq!(["get six 1", "get six 5"].map(|it| first(&read(&stage, it))), [lacking(3), whole(6)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an82_phones_that_were_given_no_schema_are_respondents() {
+    let stage = start().await;
+    let job =
+        create_measured(&stage, "six", "days = 1, releases = '6h'", "COUNT(*) AS n FROM warnings").await;
+    stage.advance_to(START).await;
+    wait_until_offered(&stage.site, job).await;
+    let (deployment, (https, front)) = (stage.site.deployment(), to_front(&stage.site));
+    let config =
+        Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::for_tests());
+    let phones = Phones { config, https, front };
+    for _ in 0..6 {
+        let mut phone = Phone::open(phones.config.clone(), MemoryStorage::default()).unwrap();
+        phone.record(Warning::new(Columns::default())).unwrap();
+        phones.upload(phone, START.time()).await;
+    }
+    settle(&stage, START.plus(6), &["six"]).await;
+    assert_eq!(first(&read(&stage, "get six 1")), whole(6));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -56,6 +56,8 @@ struct Part {
     /// Whether one of these very hours is about to take its place.
     awaits_census: bool,
     respondents: Sources,
+    /// See [`Sources::are_too_early`].
+    is_too_early: bool,
     /// Whether the job is over 28 days old by then.
     is_late: bool,
 }
@@ -108,7 +110,8 @@ impl Logged {
             };
             let (check_ins, census) = (uploads_in(catalog, slots), sources.latest(slots.end));
             let awaits_census = sources.coming.get(&slots) == Some(&true) && of_day(slots).is_none();
-            Part { slots, check_ins, census, awaits_census, respondents, is_late }
+            let is_too_early = respondents.charged.is_empty() && Sources::are_too_early(catalog, job, slots);
+            Part { slots, check_ins, census, awaits_census, respondents, is_too_early, is_late }
         };
         Self {
             context,
@@ -196,6 +199,7 @@ impl Logged {
                     charged: Vec::from_iter(is_ample.then_some(respondents)),
                     ..Sources::default()
                 },
+                is_too_early: false,
                 is_late: false,
             }],
             needed: size.map(|size| Needed { size, is_enough: true, follows_older: true }),
@@ -251,8 +255,9 @@ impl Part {
             );
             others.iter().for_each(|it| silent.add(Cause::App, census.slots, it.scaled(rest as f64)));
         }
-        silent.has_uncounted_apps =
-            is_pending || rest > 0 && others.is_none() && needed.is_some_and(|it| it.follows_older);
+        silent.has_uncounted_apps = is_pending
+            || self.is_too_early && own.is_none()
+            || rest > 0 && others.is_none() && needed.is_some_and(|it| it.follows_older);
 
         // A few hours' respondents are often too few to show either that nearly all have something, or that some lack it.
         let share = |lacking: Total| {

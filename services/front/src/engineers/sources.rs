@@ -88,6 +88,19 @@ impl Sources {
         each.min_by_key(|it| it.0).map(|it| it.1).unwrap_or_default()
     }
 
+    /// Whether `slots` have check-ins enough to be counted, but the job that was logged to count them for `job` begins only at
+    /// the next midnight, as one that renews must.
+    pub fn are_too_early(catalog: &Catalog, job: &CheckedJob, slots: Slots) -> bool {
+        let (midnight, uploads) = (slots.start.day().slots().end, uploads_in(catalog, slots));
+        let next = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.start == midnight);
+        let mut own = next.filter(|it| respondents::serves(it, job) && Notes::of(it).renewal_of.is_none());
+        own.any(|it| {
+            let first = it.scheduled(Slots::starting(midnight, it.releases[0].length));
+            catalog.index_of(&it.id()) < catalog.index_of(&job.id())
+                && first.is_some_and(|it| is_ample(&it, uploads))
+        })
+    }
+
     /// The last that ends by `end`, unless that was long before.
     pub fn latest(&self, end: Slot) -> Option<Source> {
         let last = self.charged.iter().rfind(|it| it.entry.slots.end <= end);
