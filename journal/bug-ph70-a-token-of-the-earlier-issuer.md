@@ -17,6 +17,10 @@
 
 **Cost.** The vault has format 3. For those two runs, accounts that are refused on one device send the same request, as they did with `0a02a54c`. A second device makes one more request for each try.
 
+## What an independent test of this found (PH80)
+The limit was only in the vault. A vault that keeps nothing, as on Android without Play services, got the old secret from the state again, with a limit from that day. On day 35, two named accounts sent one request.
+The state now notes the limit too, when it is first opened, and the lesser holds. `ph80_` in `phone` failed before that.
+
 ## What is left (PH70b)
 An app that is updated before the issuer, against the upgrade's order, draws a secret for each request, and no hint names those either. After a reinstall, it gets a 409 that names nothing, with one such secret in its vault.
 It sees just the same if another account made that secret, and this one has its token on another device. It must send the request in the first case, and must not in the second (PH30). `known_issue_ph70b_` shows it.

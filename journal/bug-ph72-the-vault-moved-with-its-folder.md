@@ -6,8 +6,13 @@
 
 **What we had got wrong.** We wrote that any place can be moved too. But to move a folder takes the right to write in the one above it.
 
-**Fix.** The vault is in the highest folder above Tally's that the user can write, on the same disk, and below any that others can write. The user cannot move that folder, unless it lies in a shared one such as `/tmp`. A vault that exists stays where it is.
+**Fix.** The vault is in the highest folder above Tally's that the same user owns, on the same disk, and below any that others can write. The user cannot move that folder, unless it lies in a shared one such as `/tmp`. A vault that exists stays where it is.
 
 **Test.** `ph72_` in `sdk`, which was an expected failure.
 
 **Cost, and what is left.** An app that runs as root with no home may put `.tally-vaults` at the top of its disk. Whoever moves that highest folder, or the vault itself, takes back all that the phone can write, which is K4c's snapshot.
+
+## What an independent test of this found (PH83, PH84)
+We first asked only whether the user could write there, which root always can. An app that ran as root put its vault in another user's folder, and that user read it. `ph83_` in `sdk` failed before we asked for the owner.
+
+We also made a vault in the highest place without looking for one lower down, so a reinstall missed the one that an earlier build had made. `ph84_` failed before we looked.

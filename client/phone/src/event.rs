@@ -238,14 +238,6 @@ impl Actions {
         Reaction { actions: self, column: Self::of(event) }
     }
 
-    /// One for each action that the user has taken, and last the present one.
-    pub fn possible_reactions(self, event: &Event) -> Vec<Reaction> {
-        let present = self.reaction(event);
-        let taken = Action::ALL.into_iter().filter(|it| *it != Action::None && self.has(*it));
-        let earlier = taken.map(|it| Reaction { actions: self, column: Self(1 << it as u8) });
-        earlier.filter(|it| *it != present).chain([present]).collect()
-    }
-
     pub fn has(self, action: Action) -> bool {
         self.0 & 1 << action as u8 != 0
     }

@@ -107,4 +107,4 @@ impl From<State2> for State {
 }
 
 /// Format 3 lacks so many of the state's last fields. Each has a zero byte for its default.
-pub(crate) const FIELDS_SINCE_FORMAT_3: usize = 4;
+pub(crate) const FIELDS_SINCE_FORMAT_3: usize = 5;

@@ -92,6 +92,7 @@ impl<S: Storage> Phone<S> {
             fates: Vec::new(),
             account: None,
         };
+        phone.limit_old_secret();
         let is_updated = phone.state.adopt_schema(&phone.config);
         phone.agree_with(mark);
         if phone.state.names_domains
@@ -322,7 +323,8 @@ impl<S: Storage> Phone<S> {
     pub fn opt_out(&mut self) -> Result<(), StorageError> {
         let (last_day, meter) = (self.state.last_day, self.state.meter.wiped(self.state.last_day));
         let recovery = self.state.recovery.take();
-        let State { installed, is_meter_in_doubt, follows_another, used_by_another, .. } = self.state;
+        let State { installed, is_meter_in_doubt, follows_another, used_by_another, last_old_run, .. } =
+            self.state;
         self.state = State {
             opted_out: true,
             last_day,
@@ -332,6 +334,7 @@ impl<S: Storage> Phone<S> {
             recovery,
             follows_another,
             used_by_another,
+            last_old_run,
             ..State::default()
         };
         (self.known, self.waiting) = (Arc::default(), None);

@@ -108,6 +108,19 @@ impl<S: Storage> Phone<S> {
         move |secret| secret.run.is_none_or(|run| length.last_day(run).0.saturating_add(STALE_DAYS) >= today)
     }
 
+    /// Notes how far the SDK that wrote the state can have fetched, if it had one secret for every run.
+    pub(crate) fn limit_old_secret(&mut self) {
+        if self.state.recovery.iter().flat_map(|it| &it.secrets).any(|it| it.run.is_none()) {
+            self.state.last_old_run = self.state.last_old_run.or(self.last_run_known(None)).or(Some(Day(0)));
+        }
+    }
+
+    /// The last run whose key was on offer at the phone's checkpoint, or on a `later` day. `None` without a checkpoint.
+    fn last_run_known(&self, later: Option<Day>) -> Option<Day> {
+        let day = Slot::at(self.head.as_ref()?.time).day();
+        self.run_length().runs_offered(later.unwrap_or(day).max(day)).last()
+    }
+
     /// Only a simulated phone can know that.
     fn is_alone(&self) -> bool {
         self.config.is_first_installation() && self.state.recovery.is_none()
@@ -129,10 +142,8 @@ impl<S: Storage> Phone<S> {
         let mut vault = kept.clone();
         vault.claim_place(place, Claim { by: own.name, day: self.state.last_day });
         vault.keep_secrets(&own.secrets, self.secrets_of_use());
-        if let Some(head) = self.head.as_ref().filter(|_| vault.last_old_run.is_none()) {
-            let day = vault.last_day().max(Some(Slot::at(head.time).day()));
-            vault.last_old_run = day.and_then(|day| self.run_length().runs_offered(day).last());
-        }
+        let limits = [vault.last_old_run, self.state.last_old_run, self.last_run_known(vault.last_day())];
+        vault.last_old_run = limits.into_iter().flatten().min();
         change(&mut vault, &own);
         if vault != kept {
             File::Secret.write(&mut self.storage, File::Secret.frame(&vault))?;

@@ -78,6 +78,8 @@ pub(crate) struct State {
     pub old_apps_day: Option<Day>,
     /// Those of [`Rows::uploads`] of which no byte left the phone.
     pub unsent: Vec<Slot>,
+    /// As in the vault, if the state has that SDK's secret too. A vault may keep nothing.
+    pub last_old_run: Option<Day>,
 }
 
 impl State {

@@ -15,7 +15,6 @@ use std::{
 
 use phone::{File, Storage};
 use protocol::Hash;
-use rustix::fs::{Access, access};
 use uniffi::UnexpectedUniFFICallbackError;
 
 use crate::folder::Folder;
@@ -65,13 +64,14 @@ pub(crate) fn vault_in_home(folder: &mut Folder, given: &str) -> io::Result<Opti
 /// Without a home, it is as far above the folder as it can be, so that whoever can move a folder around Tally's does not move it too.
 /// It stays on that disk, and below any folder in which other users could put one of their own.
 fn default_for(home: Option<&Path>, folder: &mut Folder, given: &str) -> io::Result<Option<Arc<dyn Vault>>> {
-    let (path, disk) = (folder.path.clone(), folder.path.metadata()?.dev());
+    let (path, own) = (folder.path.clone(), folder.path.metadata()?);
     let is_private = |path: &&Path| {
-        path.metadata().is_ok_and(|it| it.mode() & 0o022 == 0 && it.dev() == disk)
-            && access(*path, Access::WRITE_OK).is_ok()
+        path.metadata()
+            .is_ok_and(|it| it.mode() & 0o022 == 0 && (it.uid(), it.dev()) == (own.uid(), own.dev()))
     };
     let above = Vec::from_iter(path.ancestors().skip(1).take_while(is_private));
-    for place in home.into_iter().chain(above.into_iter().rev()) {
+    let in_use = above.iter().find(|place| place.join(VAULTS).join(vault_name(&path)).is_dir());
+    for place in home.into_iter().chain(in_use.into_iter().chain(above.iter().rev()).copied()) {
         if let Some(vault) = vault_under(place, folder, given)? {
             return Ok(Some(vault));
         }
@@ -79,11 +79,15 @@ fn default_for(home: Option<&Path>, folder: &mut Folder, given: &str) -> io::Res
     Ok(None)
 }
 
+fn vault_name(folder: &Path) -> String {
+    Hash::of(folder.as_os_str().as_encoded_bytes()).to_string()
+}
+
 /// It is named by the folder's path, which is the same after a reinstall. A folder that is moved keeps the vault that it had, so
 /// that no secret is ever in two. A `home` that can hold no vault gives none.
 fn vault_under(home: &Path, folder: &mut Folder, given: &str) -> io::Result<Option<Arc<dyn Vault>>> {
     let vaults = path::absolute(home.join(VAULTS))?;
-    let named_by = |path: &Path| vaults.join(Hash::of(path.as_os_str().as_encoded_bytes()).to_string());
+    let named_by = |path: &Path| vaults.join(vault_name(path));
     let own = named_by(&folder.path);
     // A copy's note is about the original.
     let note = if folder.holds_a_copy()? { None } else { Folder::read(folder, NOTE).ok().flatten() };
@@ -227,6 +231,30 @@ mod tests {
         vault().write(b"second".into()).unwrap();
         fs::remove_dir_all(&data).and_then(|()| fs::rename(&aside, &data)).unwrap();
         assert_eq!(vault().read().unwrap().unwrap(), b"second", "the vault went back with the folder");
+    }
+
+    #[test]
+    fn ph84_with_no_home_a_vault_that_is_lower_down_is_found_after_a_reinstall() {
+        let disk = tempfile::tempdir().unwrap();
+        let (data, app) = (disk.path().join("data"), disk.path().join("data/app"));
+        DirBuilder::new().mode(0o700).create(&data).unwrap();
+        default_vault(&data, &app).unwrap().write(b"first".into()).unwrap();
+        fs::remove_dir_all(&app).unwrap();
+        let vault = default_for(None, &mut Folder::claim(app).unwrap(), "app").unwrap().unwrap();
+        assert_eq!(vault.read().unwrap().as_deref(), Some(&b"first"[..]));
+    }
+
+    #[test]
+    fn ph83_with_no_home_no_vault_is_in_another_users_folder() {
+        let disk = tempfile::tempdir().unwrap();
+        let data = disk.path().join("data");
+        DirBuilder::new().mode(0o700).create(&data).unwrap();
+        if std::os::unix::fs::chown(&disk, Some(54321), None).is_err() {
+            return eprintln!("skipped: only root can write in another user's folder");
+        }
+        let vault = default_for(None, &mut Folder::claim(data.join("app")).unwrap(), "app").unwrap().unwrap();
+        vault.write(b"secret".into()).unwrap();
+        assert_eq!([disk.path(), &data].map(|it| it.join(VAULTS).exists()), [false, true]);
     }
 
     #[test]

@@ -382,6 +382,35 @@ fn ph70_the_last_releases_secret_is_tried_only_for_the_runs_that_it_can_have_fet
     assert_eq!(is_tried, [true, true, false]);
 }
 
+#[test]
+fn ph80_that_limit_holds_though_the_vault_keeps_nothing() {
+    let mut world = with_long_runs([]);
+    let (vault, request) = with_vault_of_format_1(&world);
+    let mut app = install(&world, &vault);
+    world.refresh(&mut app).unwrap();
+    // A state of format 2 that has nothing but that secret.
+    let mut files = app.into_storage();
+    let body = [&[0; 17][..], &[1], &[7; 32], &[8; 16], &[0; 2]].concat();
+    let padded = [&(body.len() as u32).to_le_bytes()[..], &body].concat();
+    files
+        .write(File::State, crate::formats::framed(File::State, 2, &protocol::encode(&(padded, 0u8))))
+        .unwrap();
+    let mut app = Phone::open(world.config(), files).unwrap();
+    let is_tried = [(); 3].map(|()| {
+        vault.take();
+        world.issuer = Some(Default::default());
+        let mut elsewhere = install(&world, &Vault::default());
+        fetch(&mut world, &mut elsewhere).unwrap();
+        app.opt_out().and_then(|()| app.opt_in()).unwrap();
+        assert_eq!(fetch(&mut world, &mut app), Err("unissued"));
+        let request = Some(request(&world));
+        world.pass((24 * RunLength::DEFAULT.days()).into());
+        world.refresh(&mut app).unwrap();
+        world.requests.iter().any(|it| it.body == request)
+    });
+    assert_eq!(is_tried, [true, true, false]);
+}
+
 /// Whether an account whose issuer gives every request the 409 `of` another account's is made to send that very request.
 fn is_linked(of: impl Fn(&[u8]) -> Bytes, names: Option<[&str; 2]>) -> bool {
     let (mut first, vault) = (with_long_runs([]), Vault::default());
