@@ -29,3 +29,14 @@ When domains are turned off, it keeps only the upload's digest, and asks in the 
 **Tests.** `s11_` in `nodes`, on both cores, through a front, a relay and the gateway. `inquiries` in `phone`, and `h15_` in `sdk`.
 
 **What is left** is S11b: the list is gone after seven days, or with its group or its stores (JN16). Nothing then records whether the upload came. `known_issue_s11b_` shows it.
+
+## How much of that can be fixed
+A phone whose request was lost and one whose receipt was lost hold the same bytes. The first must carry its events, and the second must not. Only a record of the slot's uploads tells them apart, and the close's count does not, since the same count may or may not include this upload.
+So once a slot's stores are lost (JN16), no fix is possible. Nor is one for a phone that stays away for longer than lists are kept, and keeping them for ever would take 640 MB more each day for 40 million phones.
+
+A group that is removed is different, since its lists still exist at that moment. That part can be fixed, and is not. Neither option was built.
+
+| Option | What it takes |
+|---|---|
+| `tally group remove` waits until the group's last list has expired | A small change to `verdicts_end`. Every upgrade would take six days more, and tests of faults such as `jn9_` demand that a group is finished on its fourth day |
+| The removal copies the lists to the ledger's blobs, and fronts answer from there | A route for a whole list on both cores, and a way for a front to find it |
