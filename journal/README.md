@@ -706,6 +706,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [ND71: the import went on without a front that ran, but was cut off](bug-nd71-a-cut-off-fronts-settings.md)
 - [OP80: one role that could not start stopped its whole machine](bug-op80-one-role-stopped-its-machine.md)
 - [OP83: a removed triple that a restore brought back held up its releases for ever](bug-op83-a-removed-triple-came-back.md)
+- [OP81, OP85, AP83: an unreadable disk, a missing key and a narrow line](bug-op81-op85-ap83-three-small-faults.md)
 - [FR1: a command waited out a frozen first front](bug-fr1-a-command-waited-out-a-frozen-front.md)
 - [MC1: the model gave a sealer three seconds for any amount of copying](bug-mc1-the-model-timed-a-sealers-copying.md)
 - [LG3, LG5, LG8, LG10, LG11, RS8, RS13, RC4, DL10, ED11: small faults around one sick machine](bug-lg3-sick-peers-that-went-unheeded.md)

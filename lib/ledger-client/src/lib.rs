@@ -72,6 +72,9 @@ pub const BLOB_SIZE_HEADER: &str = "tally-blob-bytes";
 const MARGIN: Duration = Duration::from_secs(1);
 /// The slowest transfer of a blob that is waited for.
 const BLOB_BYTES_PER_SECOND: usize = 1 << 20;
+/// In bytes a second. A blob that travels more slowly than the first is also sent to the next replica, and one below the second is given up.
+const SLOW_LINE: usize = 256 << 10;
+const NARROWEST_LINE: usize = 32 << 10;
 const BLOB_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The ledger's replicas.
@@ -198,11 +201,16 @@ impl Ledger {
 
     /// Stores `blob` for good, and returns its name.
     pub async fn put_blob(&self, shelf: Visibility, blob: Bytes) -> Result<Hash, LedgerError> {
-        let timeout = APPEND_WAIT + MARGIN + Duration::from_secs((blob.len() / BLOB_BYTES_PER_SECOND) as u64);
+        let allowing = |rate: usize| APPEND_WAIT + MARGIN + Duration::from_secs((blob.len() / rate) as u64);
+        // A second copy would share the line with the first, so none is sent soon, and none to a replica that is frozen.
+        if blob.len() >= SLOW_LINE {
+            self.0.pass_over_silent("/livez", APPEND_WAIT + MARGIN).await;
+        }
         // A public one is first charged to a quota, at the keepers.
-        let longest = timeout + if shelf == Visibility::Public { LONGEST_ROUND_WAIT } else { Duration::ZERO };
+        let charging = if shelf == Visibility::Public { LONGEST_ROUND_WAIT } else { Duration::ZERO };
+        let (usual, longest) = (allowing(SLOW_LINE), allowing(NARROWEST_LINE) + charging);
         let path = format!("/v1/blobs/{}", shelf.name());
-        self.0.call_patiently(Method::PUT, &path, blob.clone(), timeout, longest).await?.ok()?;
+        self.0.call_patiently(Method::PUT, &path, blob.clone(), usual, longest).await?.ok()?;
         Ok(Hash::of(&blob))
     }
 

@@ -103,6 +103,11 @@ impl Blobs {
         }))
     }
 
+    /// Whether our disk has it, if that can be read.
+    pub async fn has_spare(&self, shelf: Visibility, hash: &Hash) -> anyhow::Result<bool> {
+        Ok(self.spares.read((shelf, *hash)).await?.is_some())
+    }
+
     /// The ledger's copy, and whether our disk took it.
     async fn fetch(&self, name @ (shelf, hash): Name) -> Result<Option<(Bytes, bool)>, LedgerError> {
         let Some(blob) = self.ledger.blob(shelf, &hash).await? else { return Ok(None) };

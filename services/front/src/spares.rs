@@ -98,10 +98,15 @@ impl Spares {
 
     /// `None` if it is missing, damaged or unreadable.
     pub async fn load(&self, name: Name) -> Option<Bytes> {
+        self.read(name).await.inspect_err(|why| tracing::warn!("{why:#}")).ok()?
+    }
+
+    /// `None` only if it is missing or damaged.
+    pub async fn read(&self, name: Name) -> Result<Option<Bytes>> {
         let blob = self.on_disk(move |folder| {
             Ok(folder.load(&file_name(name))?.filter(|blob| Hash::of(blob) == name.1))
         });
-        blob.await.inspect_err(|why| tracing::warn!("{why:#}")).ok()?.map(Bytes::from)
+        Ok(blob.await?.map(Bytes::from))
     }
 
     /// The copies of the ledger's directory that release 0.1 left here.

@@ -117,6 +117,8 @@ struct Keeper {
     term: watch::Receiver<FencingToken>,
     /// The highest term for whose sake it has refused us.
     rival: watch::Sender<FencingToken>,
+    /// Whether the last page that it gave had tags that none of our keys made.
+    has_foreign_tags: AtomicBool,
 }
 
 impl Copies {
@@ -174,6 +176,13 @@ impl Copies {
     pub fn is_shut_out(&self) -> bool {
         let term = *self.term.borrow();
         self.caught_up.load(SeqCst) && self.ledger.rival().min(self.witnesses.rival()) > term
+    }
+
+    /// Whether we cannot start, because too many witnesses hold lines that were tagged with a key which our file lacks.
+    pub fn lacks_a_key(&self) -> bool {
+        let Keepers { all, quorum, .. } = &self.witnesses;
+        !self.caught_up.load(SeqCst)
+            && all.iter().filter(|it| !it.has_foreign_tags.load(SeqCst)).count() < *quorum
     }
 
     /// Shuts out every earlier issuer, and takes what we lack from the others. It fails only if our own disk does.
@@ -440,7 +449,15 @@ impl Keeper {
     fn new(client: Client, address: &str, tags: Option<Tags>, term: watch::Receiver<FencingToken>) -> Self {
         let (address, prefix) = address.split_at(address.find('/').unwrap_or(address.len()));
         let (prefix, rival) = (prefix.trim_end_matches('/').into(), watch::Sender::default());
-        Self { client, address: address.into(), prefix, tags, term, rival }
+        Self {
+            client,
+            address: address.into(),
+            prefix,
+            tags,
+            term,
+            rival,
+            has_foreign_tags: AtomicBool::new(false),
+        }
     }
 
     /// How many bytes it keeps for each of ours.
@@ -470,7 +487,11 @@ impl Keeper {
     async fn read(&self, name: RegisterName, at: u64) -> Option<Vec<u8>> {
         let page = self.call(Method::GET, &self.path(name, at), Bytes::new()).await.ok()?;
         let lines = match &self.tags {
-            Some(tags) => tags.remove(name, at, &page)?,
+            Some(tags) => {
+                let lines = tags.remove(name, at, &page);
+                self.has_foreign_tags.store(lines.is_none(), SeqCst);
+                lines?
+            }
             None => page.into(),
         };
         (IssuanceLog::are_whole(&lines) && !lines.is_empty()).then_some(lines)
@@ -487,5 +508,40 @@ impl Keeper {
             return answer.map(|it| it.body).context("another issuer has called it, with a higher term");
         }
         Ok(answer?.body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Router, routing::get};
+    use transport::{BearerToken, Party, RoleToken};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn op85_an_issuer_whose_file_is_from_before_a_rotation_knows_why_it_cannot_start() {
+        let [first, rotated] = [(); 2].map(|()| BearerToken::generate());
+        let (name, token) = (RegisterName { day: 5, writer: 7 }, RoleToken::generate());
+        let (old, new) = (Tags::new(&[&first], &[], None), Tags::new(&[&first], &[&rotated], None));
+        let page = new.add(name, 0, &IssuanceLog::line(&[1; _]));
+        let listener = transport::listen("127.0.0.1:0").await.unwrap();
+        let link = WitnessLink { address: listener.local_addr().unwrap().to_string(), token: first };
+        let routes = Router::new().route("/v1/registers/{name}/0", get(async move || page));
+        tokio::spawn(transport::serve_as(
+            listener,
+            token.callers_of(Party::Ledger).identity(token.plain_text()),
+            routes,
+        ));
+
+        for (tags, lacks_a_key) in [(old, true), (new, false)] {
+            let (folder, client) =
+                (tempfile::tempdir().unwrap(), Client::holding(token.shown_to(Party::Ledger)));
+            let (files, replicas) =
+                (IssuanceLog::open(folder.path()).unwrap(), Replicas::new(client.clone(), Vec::new()));
+            let copies = Copies::new(files, &replicas, vec![(&link, client)], &tags, 1);
+            let lengths = [(name, IssuanceLog::LINE_BYTES as u64)].into();
+            let has_all = copies.take(&copies.witnesses.all[0], lengths).await.unwrap();
+            assert_eq!((has_all, copies.lacks_a_key()), (!lacks_a_key, lacks_a_key));
+        }
     }
 }

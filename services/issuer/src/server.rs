@@ -93,6 +93,10 @@ fn status(counter: Arc<Counter>, copies: Arc<Copies>, certificates: Arc<Certific
             _ if counter.clerk.is_shut_out() => Some(
                 "its register, which another issuer has taken over: stop one of the two, and restart the other",
             ),
+            _ if copies.lacks_a_key() => Some(
+                "the key of its register at the witnesses, which a file from before a rotation lacks: run \
+                 `tally machine update` there, or if admin/ is as old, rotate the roles' tokens again with `tally role-tokens`",
+            ),
             0 if !calendar.is_complete() => Some("its keys to be on the ledger"),
             0 if !calendar.accounts_are_current() => Some("its newest `accounts`"),
             0 => (!counter.clerk.can_record()).then_some(

@@ -70,6 +70,31 @@ async fn k23_a_release_whose_numbers_a_restore_took_from_every_disk_ends_as_lost
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn op81_a_release_is_not_given_up_while_a_front_cannot_read_its_disk() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    back_up(&stage, Role::Aggregator, "hour 1").await;
+    stage.go_to(3).await;
+    let numbers = stage.release(stage.hourly, hours(1, 1)).await.unwrap();
+    let (ledgers, fronts) = (stage.all(Role::Ledger), stage.all(Role::Front));
+
+    cut_power([&stage.all(Role::Aggregator)[..], &ledgers, &fronts].concat());
+    ledgers.iter().chain(&fronts[1..]).for_each(|it| std::fs::remove_dir_all(it.data_folder()).unwrap());
+    restore(&stage, Role::Aggregator, "hour 1");
+    // A folder cannot be read as a file.
+    let spare = fronts[0].data_folder().join(format!("private-{}", Hash::of(&numbers)));
+    std::fs::remove_file(&spare).unwrap();
+    std::fs::create_dir(&spare).unwrap();
+    stage.recover().await;
+    let said = eventually("an answer about the front", async || match stage.tally("release give-up") {
+        Err(why) if !why.contains("cannot read its disk") => Err(why),
+        Ok(said) if said.contains("lost: 0") => Err(said),
+        said => Ok(said),
+    });
+    said.await.expect_err("it did without the front's disk");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_release_is_not_given_up_while_the_only_replica_that_has_its_numbers_is_cut_off() {
     let stage = Stage::start().await;
     stage.save_some().await;

@@ -140,7 +140,20 @@ impl Shared {
         })
         .await?;
         let entry = charged(release.standing.clone()).map_err(not_out)?;
-        Ok((release, self.numbers(&entry).await?.map_err(not_out)?))
+        let mut numbers = self.numbers(&entry).await?;
+        // `tally release give-up` takes `pending` for this front's word that it has no copy.
+        if matches!(numbers, Err(ReleaseStanding::Pending)) {
+            let unreadable = |why| {
+                Problem::unavailable(
+                    "disk",
+                    format!("this front cannot read its disk, which may have the numbers: {why:#}"),
+                )
+            };
+            if self.blobs.has_spare(Visibility::Private, &entry.numbers).await.map_err(unreadable)? {
+                numbers = self.numbers(&entry).await?;
+            }
+        }
+        Ok((release, numbers.map_err(not_out)?))
     }
 
     async fn standing_of(&self, entry: &ReleaseEntry) -> Result<ReleaseStanding, Problem> {

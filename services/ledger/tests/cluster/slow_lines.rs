@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use ledger_client::{Ledger, Visibility};
 use replica::Role;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -78,6 +80,35 @@ async fn lg2_entries_are_witnessed_though_a_round_trip_to_the_keepers_takes_thre
     // Until the ledger has measured its lines, far keepers look like silent ones. From then on, one try must do.
     eventually("a confirmed repeat", async || operator.append(&entries([0])).await.ok()).await;
     operator.append(&entries([1])).await.unwrap();
+}
+
+#[tokio::test]
+async fn ap83_a_blob_is_stored_over_a_line_of_100_kb_a_second() {
+    let (mut cluster, listener) = (Cluster::new(), transport::listen("127.0.0.1:0").await.unwrap());
+    (0..4).for_each(|n| cluster.start_witness(n));
+    (0..3).for_each(|n| cluster.start_replica(n));
+    cluster.append(&entries([0])).await;
+    let (server, way) =
+        (cluster.replica(0).replicas().addresses()[0].clone(), listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let far = TcpStream::connect(&server).await.unwrap();
+            let ((mut asked, mut answered), (mut answers, mut requests)) =
+                (near.into_split(), far.into_split());
+            tokio::spawn(async move { tokio::io::copy(&mut answers, &mut answered).await });
+            tokio::spawn(async move {
+                let (mut piece, mut pace) =
+                    (vec![0; 10_000], tokio::time::interval(Duration::from_millis(100)));
+                while let length @ 1.. = asked.read(&mut piece).await? {
+                    pace.tick().await;
+                    requests.write_all(&piece[..length]).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    let (far, blob) = (Ledger::new(vec![way.to_string()], &cluster.token), Bytes::from(vec![7; 2_500_000]));
+    eventually("a stored blob", async || far.put_blob(Visibility::Public, blob.clone()).await.ok()).await;
 }
 
 #[tokio::test]
