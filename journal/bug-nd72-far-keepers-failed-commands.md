@@ -15,11 +15,13 @@ Found by an independent test of `c0738741`, in the fix of [LG2](bug-lg2-slow-wit
 | A front, for a file to be charged | 3 s at each replica | It moves on as before, but listens for 15 s more |
 | A front, for its entry | 20 s | Ten times its last read of the configuration, from 20 s to 45 s |
 | The operator, for any request | It left out the round that checks his token | 10 s more |
-| A takeover, before the lead is passed on | 10 s | The same if a peer reaches the keepers within a second, and otherwise 70 s |
+| A takeover, before the lead is passed on | 10 s | The same if a peer reaches the keepers within a second, or none is heard, and otherwise 70 s |
 
 To lengthen every limit would have been simpler, but would delay the news of every real outage. Followers could have been told the holder's commit time, but that changes what proposers send each other, and they can time their own commands.
 
 **A wrong guess.** We took the 53 s for the sum of one takeover's round trips. The logs showed five takeovers in 95 s, each cut short after ten so that an equally far proposer could begin again. The one that was left alone took 23 s.
+
+**A regression (ND80).** An independent test of this fix dropped one replica's outgoing calls. It heard no peer, and so no near one, and kept its claim for 70 s while the others waited. A proposer that hears nobody now gives way as before. `nd80_*`, in the ledger's `cluster`, failed until then.
 
 **Cost.** A leader that is cut off gives way a minute later if its peers are all over a second from the keepers. With far keepers a small file can be charged once at each replica, 1 MiB each of the day's 4 GiB. If every replica is frozen, a command fails ten seconds later.
 

@@ -34,6 +34,8 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Far keepers make a takeover last so long. To pass the lead to a peer that is no nearer would only begin it again.
 const LONGEST_TAKEOVER: Duration = Duration::from_secs(60);
+/// A proposer that has heard no peer for so long cannot tell whether one is nearer. They may well hear it, and be waiting.
+const DEAF_AFTER: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Leading {
     pub cosigning: Cosigning,
@@ -209,12 +211,15 @@ impl Leading {
     /// would send the lead in search of a proposer that shares their error.
     async fn give_way_while_cut_off(&self, node: &Node) -> Infallible {
         let (mut duty, mut logged) = (node.duty("reach a quorum of witnesses"), Complaints::default());
-        let mut unobstructed_at = Instant::now();
+        let (mut unobstructed_at, mut heard_at) = (Instant::now(), Instant::now());
         loop {
             sleep(LOOK_AGAIN_AFTER).await;
             let (obstacle, stall) = (node.standing().obstacle, node.stalled.borrow().clone());
             if obstacle.is_none() {
                 unobstructed_at = Instant::now();
+            }
+            if !node.heard_peers().is_empty() {
+                heard_at = Instant::now();
             }
             match (obstacle, stall) {
                 (Some(obstacle), _) => {
@@ -223,6 +228,7 @@ impl Leading {
                     }
                     if matches!(obstacle, Obstacle::Refusing(_))
                         || unobstructed_at.elapsed() >= LONGEST_TAKEOVER
+                        || heard_at.elapsed() >= DEAF_AFTER
                         || crate::distance::is_any_peer_near(node).await
                     {
                         duty.failed("it commits nothing");

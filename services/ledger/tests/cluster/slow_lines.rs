@@ -9,7 +9,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     sync::watch,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::rig::{Cluster, Process, entries, eventually};
@@ -80,6 +80,24 @@ async fn lg2_entries_are_witnessed_though_a_round_trip_to_the_keepers_takes_thre
     // Until the ledger has measured its lines, far keepers look like silent ones. From then on, one try must do.
     eventually("a confirmed repeat", async || operator.append(&entries([0])).await.ok()).await;
     operator.append(&entries([1])).await.unwrap();
+}
+
+/// It must do so after ten seconds, and not after the seventy that far keepers are allowed.
+#[tokio::test]
+async fn nd80_a_proposer_that_can_call_nobody_gives_way_soon() {
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    cluster.replicas.fill_with(|| None);
+    let mut config = cluster.config(0);
+    let peers = config.machines.iter_mut().filter(|it| it.name != config.machine).map(|it| &mut it.address);
+    peers.chain(config.witnesses.values_mut()).for_each(|address| *address = "127.0.0.1:1".into());
+    cluster.replicas[0] = Some(Process::start(ledger::run(config, std::future::pending())));
+    eventually("its claim", async || {
+        cluster.status(0).await?.replica.waiting_for.filter(|what| what.contains("new leader"))
+    })
+    .await;
+    (1..3).for_each(|n| cluster.start_replica(n));
+    timeout(Duration::from_secs(60), cluster.append(&entries([1]))).await.expect("it keeps the lead");
 }
 
 #[tokio::test]
