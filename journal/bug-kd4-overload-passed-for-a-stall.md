@@ -49,3 +49,5 @@ We tried to spend less on refusing, by a higher price for each refusal, and a lo
 | Eight times | 67,147, 58,867, 57,590 | 63,995, 61,784, 58,703 |
 
 That is a tenth more at best, and no run cleared its backlog. It would also have phones wait to connect at a smaller excess, where now they are told at once. So it was not taken.
+
+`bench::known_issue_kd4_*`, in `commands`, runs that benchmark and expects the bar to be missed.

@@ -11,4 +11,6 @@ The faults decide how many such batches there are, and nothing promises a seal w
 
 To copy several batches at once would have passed these two seeds, and only moved the limit.
 
+All 10,000 of the larger schedules then passed, and needed 85 more ticks between them.
+
 **Cost.** None. **Test.** `a_sealer_with_many_batches_to_copy_*` in `model-check` plays both seeds, and demands that they need the longer wait.

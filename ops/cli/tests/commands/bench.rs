@@ -41,3 +41,15 @@ fn after_an_outage_every_phone_of_a_retry_storm_is_saved_and_counted_once() {
     assert!(Some(attempts.sum()) > report["saved"].as_u64(), "nobody had to retry: {report}");
     assert_eq!([&report["refused"], &report["unanswered"]], [0, 0], "{report}");
 }
+
+/// See journal/bug-kd4-overload-passed-for-a-stall.md. The bar needs 2,500 receipts a second from the one core, beside its refusals.
+#[test]
+#[ignore = "a known issue, which takes minutes to show"]
+#[should_panic(expected = "the backlog stands")]
+fn known_issue_kd4_a_tenfold_surge_with_fast_retries_is_worked_off_within_30_s() {
+    let report = Site::empty().ok(
+        "bench --json --server-cores 1 --rate 1000 --seconds 5 --hour-s 60 --overload --retrying --surge 10 --calm 1",
+    );
+    let report = &serde_json::from_str::<Value>(&report).unwrap()["direct"];
+    assert!(report["recovery_s"].as_u64().is_some_and(|seconds| seconds <= 30), "the backlog stands");
+}
