@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
+use ledger_client::given_up;
 use privacy::METER_DAYS;
 use protocol::{Catalog, CheckedJob, Day, Job, Release, ReleaseEntry, Scheduled, Slot, Slots};
 use query::{
@@ -73,7 +74,8 @@ impl Sources {
     /// this `size`. They are all of one job, which if possible began no later than `since`.
     pub fn of_respondents(catalog: &Catalog, slots: Slots, size: Option<i64>, since: Option<Slot>) -> Self {
         let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(slots));
-        let is_useful = |it: &Scheduled<'_>| slots.covers(it.slots) && is_ample(catalog, it);
+        let is_useful =
+            |it: &Scheduled<'_>| slots.covers(it.slots) && is_ample(it, uploads_in(catalog, it.slots));
         let of = |job: &Arc<CheckedJob>| {
             let mut found = Self::default();
             found.add(catalog, job, slots, is_useful);
@@ -84,6 +86,19 @@ impl Sources {
         };
         let each = jobs.filter(|it| respondents::tells_apart(it, size)).map(of);
         each.min_by_key(|it| it.0).map(|it| it.1).unwrap_or_default()
+    }
+
+    /// Whether `slots` have check-ins enough to be counted, but the job that was logged to count them for `job` begins only at
+    /// the next midnight, as one that renews must.
+    pub fn are_too_early(catalog: &Catalog, job: &CheckedJob, slots: Slots) -> bool {
+        let (midnight, uploads) = (slots.start.day().slots().end, uploads_in(catalog, slots));
+        let next = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.start == midnight);
+        let mut own = next.filter(|it| respondents::serves(it, job) && Notes::of(it).renewal_of.is_none());
+        own.any(|it| {
+            let first = it.scheduled(Slots::starting(midnight, it.releases[0].length));
+            catalog.index_of(&it.id()) < catalog.index_of(&job.id())
+                && first.is_some_and(|it| is_ample(&it, uploads))
+        })
     }
 
     /// The last that ends by `end`, unless that was long before.
@@ -113,10 +128,12 @@ impl Sources {
                     job: job.clone(),
                     entry,
                     uploads: uploads_in(catalog, entry.slots),
-                    may_be_lost: catalog.draft_is_lost(&entry),
+                    may_be_lost: catalog.draft_is_lost(&entry) || given_up::is_logged(catalog, &entry),
                 }),
                 Err(standing) if !standing.is_final() => {
-                    _ = self.coming.insert(release.slots, is_ample(catalog, release))
+                    _ = self
+                        .coming
+                        .insert(release.slots, is_ample(release, uploads_in(catalog, release.slots)))
                 }
                 _ => {}
             }
@@ -145,7 +162,7 @@ impl Needed {
     }
 }
 
-/// Whether `release` has so many check-ins that a cohort of them all is sure to be in it.
-fn is_ample(catalog: &Catalog, release: &Scheduled<'_>) -> bool {
-    uploads_in(catalog, release.slots) / 2 >= release.calibration.threshold
+/// Whether a cohort of all its so many `uploads` is sure to be in `release`.
+pub(super) fn is_ample(release: &Scheduled<'_>, uploads: u64) -> bool {
+    uploads / 2 >= release.calibration.threshold
 }
