@@ -30,6 +30,7 @@ The job has 4,096 cohorts around the size of the schema, so it is counted in a t
 Phones of 0.1 answer such jobs, but skip the counts of respondents. So a job with no `WHERE` goes by its own `uploads` where those say more.
 
 An independent test of the first version found two faults. A new hourly job went by the day before until midnight (AN80), which is now the fourth step. And the demo's phones, which have no schema, were in no cohort, so its short releases said that 0% could answer (AN82). The tests are `respondents::an80_…` and `an82_…`.
+It also found that jobs of 30 to 49 days each logged a count of their own (AN85), so those now last a multiple of 28 days. And a share that withheld cohorts had lowered read 0% with no margin (AN83), so its interval now reaches 100%.
 
 ## New installations
 An installation sends an empty upload on its first day, and its events on the next, so it makes no count short. A wiped phone sends empty uploads for 28 days, and its events are lost. Take two fleets that are the same until today:
@@ -56,7 +57,8 @@ Neither would help a large fleet. Twenty-five restores a day leave 700 wiped pho
 ## What is left
 A cohort needs about 1,200 check-ins to be released, so privacy hides which schema fewer have.
 
-- **AN75b.** Withheld apps pass for silent, even if their schema is newer. A mark is false then, and is needed if the same number have an older one. Likewise phones of 0.1 pass for wiped ones, in a job on check-ins whose own `uploads` cannot show that they answered.
+- **AN75b.** Withheld apps pass for silent, even if their schema is newer. A mark is false then, and is needed if the same number have an older one.
+- **AN84.** Phones of 0.1 pass for wiped ones, in a job on check-ins whose own `uploads` cannot show that they answered. This mark came with the rule. We kept it, since without it such counts were short with no mark. One more job, which 0.1 can answer, would tell them apart. It has not been tried.
 - **AN72b.** In hours with under 2,500 check-ins all could be withheld. Those hours go by the last census, since the other choice is to mark every quiet hour of a healthy fleet. So do the short releases of a job that was logged earlier and not created again. If no `coverage` runs, nothing sees their old apps (AN81).
 
 ## Results

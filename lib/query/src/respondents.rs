@@ -19,6 +19,8 @@ use crate::{
 
 /// For each 28 days. It takes 0.3% of what a phone allows.
 const BUDGET: Budget = Budget { epsilon: 0.24, delta: 1e-12 };
+/// So many times 28 days fit in a job.
+const MAX_TERMS: u32 = 14;
 /// So many sizes of schema have cohorts. The first and the last stand for all beyond them too.
 const SIZES: i64 = 4096;
 /// So many of them are below the size that the job was made for.
@@ -44,7 +46,13 @@ pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
         return None;
     }
     let (slots, renews) = match is_long(measured) {
-        true => (measured.slots, notes.renews),
+        true if notes.renews => (measured.slots, true),
+        // Jobs that begin together can then share one, though they end apart.
+        true => {
+            let hours =
+                measured.slots.len().next_multiple_of(24 * METER_DAYS).min(24 * MAX_TERMS * METER_DAYS);
+            (Slots::starting(measured.slots.start, hours.max(measured.slots.len())), false)
+        }
         false => (Slots::starting(first.slots().start, 24 * METER_DAYS), true),
     };
     let notes = Notes {
@@ -76,7 +84,8 @@ pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
 pub fn serves(job: &Job, measured: &Job) -> bool {
     let (own, notes) = (Notes::of(job), Notes::of(measured));
     let lasts = match is_long(measured) {
-        true => job.slots == measured.slots && (own.renews || !notes.renews),
+        true if notes.renews => job.slots == measured.slots && own.renews,
+        true => job.slots.start == measured.slots.start && job.slots.end >= measured.slots.end,
         false => own.renews && !is_long(job) && job.slots.start == job.slots.start.day().slots().start,
     };
     lasts

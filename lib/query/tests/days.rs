@@ -82,6 +82,8 @@ fn a_new_installation_can_afford_the_count_of_respondents_for_any_job_and_it_has
     let schema = Schema::EXAMPLE.parse().unwrap();
     for (options, name, days) in [
         ("", "respondents-1d", 28),
+        (", days = 30", "respondents-1d", 56),
+        (", days = 30, renew = TRUE", "respondents-1d", 30),
         (", releases = '1w', days = 399", "respondents-1d", 399),
         (", releases = '8h, 1d', renew = TRUE", "respondents-8h", 28),
         (", start = '2030-01-01T09:00:00Z'", "respondents-3h", 28),

@@ -104,7 +104,12 @@ async fn an72_a_release_of_six_hours_goes_by_the_phones_of_those_hours() {
     settle(&stage, START.plus(72), &["six"]).await;
     assert_eq!(read(&stage, "get six 6"), early, "that day's census has changed it");
     let [skipped, healthy] = ["get six 7", "get six 11"].map(|it| read(&stage, it));
-    assert_eq!((first(&skipped), skipped.can_answer.unwrap().value), (lacking(3), 0.5));
+    assert_eq!(first(&skipped), lacking(3));
+    assert_eq!(
+        skipped.can_answer.map(|it| (it.value, it.high)),
+        Some((0.5, 1.0)),
+        "the rest may be withheld"
+    );
     assert_eq!((first(&healthy), healthy.caveats), (whole(6), vec![]));
 }
 
@@ -208,7 +213,7 @@ async fn a_front_logs_a_count_of_respondents_for_each_job_that_no_other_will_do_
         ("daily", "days = 7", LOW_SCORES, vec![]),
         ("six", "releases = '6h, 1d'", LOW_SCORES, vec![("respondents-6h", 28)]),
         ("long", "days = 84", "COUNT(*) AS n FROM warnings", vec![("respondents-1d_", 84)]),
-        ("twin", "days = 84", LOW_SCORES, vec![]),
+        ("shorter", "days = 70", LOW_SCORES, vec![]),
     ];
     let mut expected = Vec::new();
     for (name, options, what, more) in jobs {

@@ -264,7 +264,8 @@ impl Part {
             let all = counted.check_ins as f64;
             let share = coverage::share(Total { value: all - lacking.value, ..lacking }.interval(), all)?;
             (own.is_none() && (is_shown(lacking) || rest == 0 && coverage::is_nearly_all(share)))
-                .then_some(share)
+                // Those that seem to lack it may be in withheld cohorts.
+                .then_some(Interval { high: 1.0, ..share })
         };
         let size = Notes::of(job).schema_size.filter(|_| needed.is_some());
         let is_as_old = self.respondents.charged.iter().all(|it| it.job.slots.start <= job.slots.start);

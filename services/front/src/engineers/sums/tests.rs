@@ -34,7 +34,7 @@ struct Crowd {
     blocked: usize,
     /// How many days after a day they send it.
     delay: u32,
-    /// Otherwise they skip every job.
+    /// Otherwise they skip every job that has a sample, as version 0.1 does.
     can_answer: bool,
     /// Their app has an older schema, so they answer only the job that measures coverage.
     has_old_app: bool,
@@ -77,9 +77,11 @@ impl Jobs {
     }
 
     fn selecting(numbers: &str, clauses: &str) -> Self {
-        let sql = format!(
-            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {numbers} FROM warnings {clauses}"
-        );
+        Self::asking(&format!("{numbers} FROM warnings {clauses}"))
+    }
+
+    fn asking(what: &str) -> Self {
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {what}");
         let schema: Schema = SCHEMA.parse().unwrap();
         let job = query::compile("a", &sql, &schema, Slot(0)).unwrap();
         let respondents = query::respondents::job_for(&job, Day(0), &schema).unwrap();
@@ -182,7 +184,7 @@ fn release(
     let (question, mut sums) =
         (job.question.parse::<Question>().unwrap(), BTreeMap::<CohortKey, Vec<u64>>::new());
     let size = Notes::of(job).schema_size.unwrap();
-    for crowd in fleet.iter().filter(|it| it.can_answer) {
+    for crowd in fleet.iter().filter(|it| it.can_answer || question.sample.is_none()) {
         let carried = format!("day_{}_covered", crowd.delay);
         let columns =
             [("region", crowd.region), ("platform", crowd.platform), ("event_date", crowd.delay.into())];
@@ -478,4 +480,15 @@ fn known_issue_an75b_a_few_apps_with_a_newer_schema_mark_no_count() {
         let report = jobs.day_after(Day(9), (Day(8), &[CALM]), &fleet, 0, noise);
         assert!(!report.rows[0].estimates[1].at_least, "whole, and marked");
     }
+}
+
+#[test]
+#[should_panic(expected = "whole, and marked")]
+fn known_issue_an84_old_sdks_that_answer_a_job_on_check_ins_mark_no_count() {
+    let all = Crowd { warned: CALM.phones, ..CALM };
+    let fleet = [all, Crowd { can_answer: false, ..all }, Crowd { region: 1, ..all }];
+    let week = Jobs::asking("COUNT(*) AS n FROM check_ins WHERE region = 0").week(&fleet, 0);
+    let count = week[0].rows[0].estimates[1];
+    assert!((count.value - 400_000).abs() < 1000, "{count:?}");
+    assert!(!count.at_least, "whole, and marked");
 }
