@@ -10,4 +10,4 @@
 
 **Cost.** An open page of Jobs or Transparency fetches the public record every three seconds, unless its tab is hidden. A front works that out at most once a second.
 
-**Tests.** In `lives.test.js`, "open pages follow a job's cost", "an open list of jobs shows a retirement" and "an open page counts down". `agreement.test.js` demands the same ends.
+**Tests.** In `lives.test.js`, "open pages follow a job's cost", "an open list of jobs shows a retirement" and "an open page counts down". `agreement.test.js` demands the same ends. All four failed on the programs of `aff0fa36`, the last with "−14 (−50 to 23)" for −51. The lost release is in `large.test.js`, with a made-up API.

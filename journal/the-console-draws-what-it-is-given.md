@@ -24,3 +24,5 @@ Most of those faults at first had tests only against a made-up API. `console_liv
 A listed release now has `due`, `lengths` and `short_of`, and a job's report has its `measures`. `tally console` works these out from the verified job, and does not take the front's word.
 
 The first test of agreement had one release, and looked at one row of one model. It now has two releases of each of seven jobs, and checks every point, cell and difference of each view.
+
+To see that `console_lives.rs` can fail, we gave the browser the pages of `0a02a54c` over today's API. Each of its 16 tests failed, at the assertion for its own bug, or at the first if it has several.

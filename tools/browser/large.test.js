@@ -337,6 +337,17 @@ browse("a retired job's releases end with the last that it collected for", async
   assert.equal(await page.locator("#at option").count(), 2);
 });
 
+browse("an open page sees that a release which was due is lost, though its job stands as it did", async (page) => {
+  await serve(page, job, report);
+  const [last] = listed(releases.slice(80, 81));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json: [last] }));
+  last.standing = "open";
+  await page.goto(link);
+  await see(page, "This release is pending");
+  last.standing = "lost";
+  await see(page, "This release is lost");
+});
+
 browse("a long job has its years, and one that renews itself has the cost of all its terms", async (page) => {
   const long = { ...job, k: 100, max_cohorts: 1, slots: { start: START, end: START + 399 * 24 } };
   const jobs = [{ summary: { id: "large", name: "large", state: "running", renews: true }, job: long, running_cost: { epsilon: 0.39 } }];
