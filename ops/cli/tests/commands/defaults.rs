@@ -48,7 +48,10 @@ pub async fn served(stage: &Stage, path: &str) -> String {
 async fn in_every_form(stage: &Stage, slots: Slots) -> ReleaseReport {
     let id = stage.api.job("did").await.unwrap().summary.id;
     persist(async || stage.api.release("coverage", slots).await).await;
-    let report = persist(async || stage.api.release(id, slots).await).await;
+    let is_settled = |it: &ReleaseReport| !it.caveats.contains(&query::Caveat::CoveragePending);
+    let report =
+        persist(async || stage.api.release(id, slots).await.ok().filter(is_settled).ok_or("it is pending"))
+            .await;
     let verified: ReleaseReport =
         serde_json::from_str(&eventually(|| stage.site.run("release get did --json"))).unwrap();
     assert_eq!(verified, report);
@@ -106,13 +109,13 @@ async fn a_rare_action_is_counted_in_full_and_the_first_such_job_brings_one_that
         eventually(|| stage.site.run(&format!("job create {name}.sql")));
     }
     let jobs =
-        persist(async || stage.api.jobs().await.ok().filter(|it| it.len() >= 3).ok_or("a front is behind"))
+        persist(async || stage.api.jobs().await.ok().filter(|it| it.len() >= 4).ok_or("a front is behind"))
             .await;
     let names: Vec<_> = jobs.iter().map(|job| (job.name.as_str(), job.renews)).collect();
-    assert_eq!(names, [("coverage", true), ("did", false), ("other", false)]);
+    assert_eq!(names, [("coverage", true), ("respondents-1d", true), ("did", false), ("other", false)]);
 
     stage.advance_to(START).await;
-    wait_until_offered(&stage.site, jobs[2].id).await;
+    wait_until_offered(&stage.site, jobs[3].id).await;
     check_in(&stage, PHONES, Limits::default(), "ios", START).await;
     stage.advance_to(START.plus(26)).await;
     let report = in_every_form(&stage, Slots::starting(START, 24)).await;
