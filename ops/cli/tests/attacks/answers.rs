@@ -163,8 +163,24 @@ fn a_genuine_release_that_lacks_one_fronts_endorsers_is_not_said_to_be_gone() {
             Some((record["endorsers_needed"].as_u64()? as usize, record["endorsers"].as_array()?.len()))
         };
         until("the front to hear of it", || heeded() == Some((endorsers.quorum, endorsers.keys.len())));
-        persist("the list", || wait(api.releases(id(&job))))[0].standing
+        let standing = persist("the list", || wait(api.releases(id(&job))))[0].standing;
+        let reader =
+            Client::tls(deployment.tls().unwrap()).with_token(deployment.token(api::Role::Reader).unwrap());
+        let front = &deployment.fronts().unwrap()[0];
+        let page = persist("the page", || {
+            wait(reader.call(
+                Method::GET,
+                front,
+                "/api/metrics",
+                Bytes::new(),
+                std::time::Duration::from_secs(60),
+            ))
+        });
+        let is_scraped = String::from_utf8_lossy(&page.ok().unwrap().body).contains(r#"name="census""#);
+        assert_eq!(is_scraped, standing == ReleaseStanding::Released, "Prometheus differs from {standing:?}");
+        standing
     };
+    assert_eq!(standing_with(|_| ()), ReleaseStanding::Released);
     let changes: [fn(&mut protocol::Endorsers); 2] = [|it| it.quorum = 4, |it| it.keys.clear()];
     for change in changes {
         assert_eq!(standing_with(change), ReleaseStanding::Pending);

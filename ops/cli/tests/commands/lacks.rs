@@ -391,3 +391,57 @@ async fn a_long_list_of_releases_comes_in_pages_that_have_each_release_once() {
     }
     assert_eq!(stage.api.releases("n").await.unwrap(), whole);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ap81_a_retired_jobs_whole_day_missed_no_hour() {
+    let stage = start().await;
+    let job = create(&stage, "n", "days = 7", "event_date, COUNT(*) AS n FROM warnings GROUP BY 1").await;
+    for day in [0, 1] {
+        check_in(&stage, START.plus(24 * day + 20), job, Limits::for_tests(), "ios", &[1; 5]).await;
+    }
+    stage.advance_to(START.plus(48)).await;
+    wait_until_offered(&stage.site, job).await;
+    check_in(&stage, START.plus(57), job, Limits::for_tests(), "ios", &[1; 5]).await;
+    persist(async || stage.api.retire_job(job).await).await;
+    settle(&stage, START.plus(96), &["n", "coverage"]).await;
+    let missed = |from, to| read(&stage, &format!("sum n --from {from} --to {to}")).hours_missed;
+    let of_third_release = read(&stage, "get n 3").hours_missed;
+    assert!((1..24).contains(&of_third_release));
+    assert_eq!(
+        [missed("2030-01-01", "2030-01-02"), missed("2030-01-02", "2030-01-03")],
+        [0, of_third_release]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ap82_a_job_that_was_replaced_before_it_began_adds_no_column_to_an_export() {
+    let stage = start().await;
+    let mistaken = create(&stage, "job", "days = 1", "COUNTIF(score >= 8) AS sure FROM warnings").await;
+    persist(async || stage.api.retire_job(mistaken).await).await;
+    create(&stage, "job", "days = 1", "COUNTIF(score >= 8) / COUNT(*) AS sure FROM warnings").await;
+    settle(&stage, Slot(START.0 - 2), &["job"]).await;
+    let exported = stage.site.ok("release export job");
+    assert!(!exported.contains(",sure_,"), "{exported}");
+    assert_eq!(served(&stage, "/api/jobs/job/export/csv").await, exported);
+}
+
+/// Its list is no list of names. One that the ledger has lost is refused at the same place.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_jobs_unusable_list_hides_no_other_job_from_prometheus() {
+    let stage = start().await;
+    let sound = create(&stage, "n", "days = 1", "COUNT(*) AS n FROM check_ins").await;
+    let ledger = stage.site.deployment().ledger().unwrap();
+    let list = transport::Bytes::from_static(&[255; 16]);
+    let blob = persist(async || ledger.put_blob(ledger_client::Visibility::Public, list.clone()).await).await;
+    let mut job = persist(async || stage.api.job(sound).await).await.job;
+    let domain = protocol::Domain::Listed { blob, count: 2, bytes: 16 };
+    job.dimensions.push(protocol::Dimension { column: "region".into(), domain });
+    let listed = Entry::Job(Job { name: "listed".into(), ..job }.calibrated().unwrap());
+    crate::running::log(&stage.site, std::slice::from_ref(&listed)).await;
+    stage.advance_to(START).await;
+    wait_until_offered(&stage.site, listed.id()).await;
+    settle(&stage, START.plus(24), &["n", "listed"]).await;
+    assert_eq!(stage.api.releases("listed").await.unwrap()[0].standing, ReleaseStanding::Released);
+    let page = served(&stage, "/api/metrics").await;
+    assert!(page.contains(r#"name="n""#) && !page.contains(r#"name="listed""#), "{page}");
+}

@@ -66,3 +66,4 @@ mod stock_witnesses;
 mod transparency;
 mod true_status;
 mod trying;
+mod uplink;

@@ -52,7 +52,7 @@ async fn phones_that_have_spent_a_job_s_budget_are_left_out_and_the_results_warn
         Limits::default(),
     );
     let new_phone = |_| Phone::open(config.clone(), MemoryStorage::default()).unwrap();
-    let mut crowd: Vec<_> = (0..3 * CROWD).map(new_phone).collect();
+    let mut crowd: Vec<_> = (0..5 * CROWD).map(new_phone).collect();
     let (https, front) = to_front(&stage.site);
     let phones = Phones { config: config.clone(), https, front };
 
@@ -92,6 +92,22 @@ async fn phones_that_have_spent_a_job_s_budget_are_left_out_and_the_results_warn
     );
     assert!(!stage.site.ok("release export rate").contains("may_hold_back"));
     assert!(!stage.site.ok("release get rate").contains("held back"));
+
+    // On the third day only phones that have spent nothing are warned.
+    wait_until_offered(&stage.site, sharp).await;
+    for some in crowd[3 * CROWD..].chunks_mut(20) {
+        join_all(some.iter_mut().map(|phone| warn_and_check_in(phone, &phones, START.plus(50)))).await;
+    }
+    crate::lacks::settle(&stage, START.plus(72), &["sharp", "rate"]).await;
+    let warns = |command: &str| {
+        let output = stage.site.command(&format!("release {command}")).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("these counts are too low")
+    };
+    assert_eq!(
+        ["export sharp", "sum sharp", "sum sharp --json", "sum rate"].map(warns),
+        [true, true, true, false]
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

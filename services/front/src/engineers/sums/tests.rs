@@ -281,6 +281,15 @@ fn a_retired_jobs_last_days_have_the_rates_of_the_phones_that_were_asked() {
 }
 
 #[test]
+fn a_release_in_which_no_phone_was_asked_changes_no_earlier_day() {
+    let (jobs, by) = (Jobs::grouped_by("event_date, region"), ["event_date", "region"]);
+    let fleet = [CALM, Crowd { phones: 100_000, warned: 6000, delay: 2, ..CALM }];
+    let days = [jobs.week(&fleet, 0).remove(0), jobs.day(Day(9), &fleet, 24, &mut Noise::from_seed([1; 32]))];
+    let [alone, with_it] = [&days[..1], &days].map(|it| jobs.sum(it, None, &by, FIRST_DAY));
+    assert_eq!((with_it.hours_missed, with_it.rows), (0, alone.rows));
+}
+
+#[test]
 fn a_region_that_is_a_number_has_its_own_phone_days() {
     let week = Jobs::grouped_by("region").week(&[CALM, Crowd { region: 2, phones: 50_000, ..CALM }], 0);
     let bases = week[0].rows.iter().map(|row| (row.base.unwrap().value / 10_000.0).round());
