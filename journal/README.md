@@ -817,6 +817,10 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [OP72: replacing a node's machine needed the ledger that only that command can move](bug-op72-the-ledger-that-only-it-can-move.md)
 - [OP75: no rotation once a relay's folder had been handed away](bug-op75-a-relays-folder-was-handed-away.md)
 - [RC72: a retired job's later releases were said to come](bug-rc72-a-retired-jobs-releases-stay-open.md)
+- [AP80: a large model could not be published over a slow uplink](bug-ap80-a-model-on-a-slow-uplink.md)
+- [AP81: a retired job's whole days said that they had missed every hour](bug-ap81-a-retired-jobs-days-missed-every-hour.md)
+- [AP82: the API's export and the command's had different columns](bug-ap82-two-exports-with-other-columns.md)
+- [CS43 to CS45: Prometheus, sums and exports differed from the rest](bug-cs43-prometheus-and-warnings-that-differed.md)
 - [CS40 to CS42: open pages went stale, and a difference had two sets of ends](bug-cs40-open-pages-went-stale.md)
 - [AN70 to AN75: what the census cannot tell](bug-an70-an75-what-the-census-cannot-tell.md)
 - [FL14: tests wanted the status to pass in a lost hour](bug-fl14-a-test-wanted-a-lost-hour-to-pass.md)

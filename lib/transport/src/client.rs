@@ -35,6 +35,11 @@ const KEEP_IDLE: Duration = Duration::from_secs(30);
 /// The narrowest line that [`Client::allowing_for_narrow_lines`] waits for, in bytes a second.
 const NARROWEST_LINE: u32 = 32 << 10;
 
+/// How long so many `bytes` take on the narrowest line that is waited for.
+pub fn time_on_a_narrow_line(bytes: usize) -> Duration {
+    Duration::from_secs(bytes as u64) / NARROWEST_LINE
+}
+
 /// Makes calls. Clones share their connections, as do the clients made by the `with_` methods.
 #[derive(Clone)]
 pub struct Client {
@@ -184,7 +189,7 @@ impl Client {
             if let Ok(outcome) = tokio::time::timeout(left, &mut delivery).await {
                 return outcome;
             }
-            left = timeout.min(Duration::from_secs(received.swap(0, Relaxed) as u64) / NARROWEST_LINE);
+            left = timeout.min(time_on_a_narrow_line(received.swap(0, Relaxed)));
             if left.is_zero() || !self.allows_for_narrow_lines {
                 return Err(CallError::TimedOut { address: address.to_owned(), timeout });
             }

@@ -29,7 +29,7 @@ pub use activity::{Activity, Turn, Watched};
 pub use bearer::{BearerToken, NotABearerToken, shown_bearer};
 pub use body::{RequestBody, read_body};
 pub use bytes::Bytes;
-pub use client::{CallError, Client, Response};
+pub use client::{CallError, Client, Response, time_on_a_narrow_line};
 pub use connections::{ACCEPT_PAUSE, Connections, Limits, SWEEP_EVERY};
 pub use health::{Health, Metrics, health_routes};
 pub use http::{HeaderMap, Method, StatusCode};

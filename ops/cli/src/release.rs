@@ -11,7 +11,7 @@ use front::api::{
     VerifyingClient,
 };
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
-use protocol::Slot;
+use protocol::{Hash, Slot};
 
 use self::words::{Comparison, notes};
 pub use self::words::{as_table, bounds};
@@ -218,13 +218,21 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
 
 async fn sum(Sum { job, range, by, compare, json, target }: Sum) -> Result<()> {
     let series = job::find(&target.client(Role::Reader)?, &job).await?;
-    let (releases, not_out) = target.verifying_client().await?.reports(&series, range.into()).await?;
+    let verifying = target.verifying_client().await?;
+    let (releases, not_out) = verifying.reports(&series, range.into()).await?;
     let report = api::sum(
         &releases.iter().map(|(job, report)| (job, report)).collect::<Vec<_>>(),
         &not_out,
         by.as_deref(),
         range.into(),
     )?;
+    warn_if_held_back(
+        &target,
+        &verifying,
+        &series,
+        releases.iter().map(|(_, it)| (it.job, it.slots.end)).collect(),
+    )
+    .await?;
     if json {
         return output::json(&report);
     }
@@ -246,14 +254,10 @@ async fn export(Export { job, format, range, target }: Export) -> Result<()> {
     let mut job = client.job(&series).await?;
     let selection = Selection::from(range);
     let verifying = target.verifying_client().await?;
-    let (table, latest) = verifying.export(&series, selection).await?;
+    let (table, out) = verifying.export(&series, selection).await?;
     print_file(&table.write(format), format)?;
-    if let Some(latest) = latest
-        && let Some(held_back @ query::HeldBack { is_large: true, .. }) =
-            held_back(&target, &verifying, &verifying.job(&series, latest.job).await?, latest.slots.end).await
-    {
-        eprintln!("{}", words::held_back(held_back));
-    }
+    warn_if_held_back(&target, &verifying, &series, out.iter().map(|it| (it.job, it.slots.end)).collect())
+        .await?;
     // A gap in a chart must not pass for a quiet hour.
     let mut gaps = client.releases(&series).await?;
     gaps.retain(|it| !matches!(it.standing, ReleaseStanding::Released | ReleaseStanding::Open));
@@ -263,6 +267,32 @@ async fn export(Export { job, format, range, target }: Export) -> Result<()> {
         }
         if selection.includes(&job.job, slots) {
             eprintln!("{} is left out: {}.", period(slots), standing.explanation());
+        }
+    }
+    Ok(())
+}
+
+/// Of the latest day on which much was held back, among the releases that have these jobs and `ends`, oldest first.
+async fn warn_if_held_back(
+    target: &Target,
+    verifying: &VerifyingClient,
+    series: &str,
+    mut ends: Vec<(Hash, Slot)>,
+) -> Result<()> {
+    ends.reverse();
+    ends.dedup_by_key(|(job, end)| (*job, end.day()));
+    for of_job in ends.chunk_by(|one, next| one.0 == next.0) {
+        let job = verifying.job(series, of_job[0].0).await?;
+        for (_, end) in of_job.iter().filter(|_| words::can_be_held_back(&job.job)) {
+            let Some(found) = held_back(target, verifying, &job, *end).await else { return Ok(()) };
+            if found.is_large {
+                eprintln!("{}", words::held_back(found));
+                return Ok(());
+            }
+            // A forecast is the same for all of a job's days.
+            if found.measured_in.is_none() {
+                break;
+            }
         }
     }
     Ok(())

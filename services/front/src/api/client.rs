@@ -9,7 +9,7 @@ use query::Schema;
 use rustls::ClientConfig;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OnceCell;
-use transport::{BearerToken, CallError, Method, Problem, Replicas, StatusCode};
+use transport::{BearerToken, CallError, Method, Problem, Replicas, StatusCode, time_on_a_narrow_line};
 
 use super::{
     Format, JobReport, JobSummary, NewBuild, Published, Query, RELEASES_ON_A_PAGE, ReleaseReport,
@@ -250,7 +250,10 @@ impl Client {
     }
 
     async fn store(&self, file: Bytes) -> Result<Hash, Error> {
-        parse(&self.call(Method::POST, "/api/files", file).await?).map(|Stored { hash }| hash)
+        // This finds a front that answers, since a silent one would now be waited for as long as a narrow line.
+        self.time().await?;
+        let patient = self.clone().with_timeout(self.timeout + time_on_a_narrow_line(file.len()));
+        parse(&patient.call(Method::POST, "/api/files", file).await?).map(|Stored { hash }| hash)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

@@ -174,12 +174,12 @@ impl VerifyingClient {
         Ok(VerifiedRelease { report: report.raised_by(checked.raised_by()), raw })
     }
 
-    /// The selected releases of `series` that are out, and the last of those. One that fails its check fails the whole export.
+    /// The selected releases of `series` that are out, as a table and as a list. One that fails its check fails the whole export.
     pub async fn export(
         &self,
         series: &str,
         selection: Selection,
-    ) -> Result<(Table, Option<ReleaseSummary>), Error> {
+    ) -> Result<(Table, Vec<ReleaseSummary>), Error> {
         let Selected { jobs, releases, not_out } = self.select(series, selection).await?;
         let mut export =
             Export::new(jobs.iter().map(|it| &it.job).filter(|it| selection.suits(it)), selection);
@@ -188,7 +188,7 @@ impl VerifyingClient {
         while let Some((job, report)) = fetched.try_next().await? {
             export.add(job, report).ok_or_else(unfit)?;
         }
-        Ok((export.finish(&not_out).ok_or_else(unfit)?, releases.last().copied()))
+        Ok((export.finish(&not_out).ok_or_else(unfit)?, releases))
     }
 
     /// The same releases, each with its job, and those that are not out, for a [`sum`](super::sum).
@@ -223,7 +223,10 @@ impl VerifyingClient {
         self.mark(&mut releases).await?;
         let (releases, not_out): (Vec<_>, _) =
             releases.into_iter().partition(|it| it.standing == ReleaseStanding::Released);
-        refuse_overlaps(&*self.log.catalog().await, &releases)?;
+        let catalog = self.log.catalog().await;
+        refuse_overlaps(&catalog, &releases)?;
+        // As at a front, so that an export has the same columns.
+        jobs.sort_by_key(|it| catalog.index_of(&it.job.id()));
         Ok(Selected { jobs, releases, not_out })
     }
 

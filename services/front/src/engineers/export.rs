@@ -101,7 +101,7 @@ impl Shared {
 /// The series' jobs that have releases of the chosen length, and the chosen releases.
 fn select(series: &Series<'_>, selection: Selection) -> Result<(Vec<Arc<CheckedJob>>, Vec<Listed>), Problem> {
     let current = &series.current().job;
-    let jobs = series.jobs.iter().map(|logged| logged.job.clone());
+    let jobs = series.listed_jobs().map(|logged| logged.job.clone());
     let jobs: Vec<_> = jobs.filter(|job| selection.suits(job)).collect();
     if jobs.is_empty() {
         return Err(Selection::no_such_length(current));

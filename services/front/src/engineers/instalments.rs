@@ -102,7 +102,10 @@ impl<'a> Instalments<'a> {
             has_all_phones: tested.all(|it| region.is_some() && it == coverage::REGION)
                 && job.dimensions.len() == 1 + region.iter().len(),
             weight: if question.sample.is_some() { MAX_DAYS_AGO.into() } else { 1.0 },
-            releases: releases.map(|it| (it.slots.start.day(), it)).collect(),
+            releases: releases
+                .filter(|it| it.was_asked() || is_answered(it))
+                .map(|it| (it.slots.start.day(), it))
+                .collect(),
             days: days.map(|day| (days::label(day), day)).collect(),
         })
     }

@@ -10,7 +10,7 @@ use http::header::CONTENT_TYPE;
 use protocol::{Catalog, CheckedJob, Domain, Entry, Hash, Row, Slot, Slots};
 use query::days::ByDay;
 use question::Notes;
-use transport::Problem;
+use transport::{Problem, StatusCode};
 
 use super::{
     Shared, compute,
@@ -18,7 +18,7 @@ use super::{
     room::{can_label_all, keep_largest},
     series::{Listed, Series},
 };
-use crate::api::{Context, LabelledRow, ReleaseReport, Samples};
+use crate::api::{Context, LabelledRow, ReleaseReport, ReleaseStanding, Samples};
 
 /// A release stays on the page until a newer one of its length is out, or until that one is this many hours late.
 const KEPT_HOURS: u32 = 24;
@@ -70,13 +70,20 @@ impl Shared {
     /// `None` if the release is not out.
     async fn samples(&self, release: Listed, rendered: &Rendered) -> Result<Option<(Hash, Kept)>, Problem> {
         let Ok(entry) = charged(release.standing.clone()) else { return Ok(None) };
+        // Even for one that is kept, since the endorsers may have changed.
+        if self.standing_of(&entry).await? != ReleaseStanding::Released {
+            return Ok(None);
+        }
         let (id, context) = (Entry::Release(entry).id(), self.context(&release).await?);
         if let Some(kept) = rendered.get(&id).filter(|(known, _)| *known == context) {
             return Ok(Some((id, kept.clone())));
         }
         let Ok(blob) = self.numbers(&entry).await? else { return Ok(None) };
-        let domains = self.domains(&release.job).await?;
-        // A release that does not fit its job is passed over, so that it cannot hide the results of other jobs.
+        // A release that lacks its names or does not fit its job is passed over, so that it cannot hide other jobs' results.
+        let domains = match self.domains(&release.job).await {
+            Err(problem) if problem.status != StatusCode::SERVICE_UNAVAILABLE => return Ok(None),
+            domains => domains?,
+        };
         let render = move || {
             let result = largest_of_result(&release.job, &domains, |choose| {
                 let choose = |rows: &mut _| {

@@ -29,7 +29,9 @@ static PUBLISHING: Semaphore = Semaphore::const_new(16);
 static FILES: Semaphore = Semaphore::const_new(4);
 
 pub(super) async fn file(State(shared): State<Shared>, body: Body) -> Result<Json<Stored>, Problem> {
-    let file = read_body(body, MAX_BLOB_BYTES, BODY_TIMEOUT).await?;
+    let file =
+        read_body(body, MAX_BLOB_BYTES, BODY_TIMEOUT + transport::time_on_a_narrow_line(MAX_BLOB_BYTES))
+            .await?;
     // Until now the body was only charged to its connection, so a slow sender holds no turn.
     let _turn = FILES.acquire().await;
     let hash = shared.ledger.put_blob(Visibility::Public, file).await.map_err(ledger_down)?;

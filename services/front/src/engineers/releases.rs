@@ -143,7 +143,7 @@ impl Shared {
         Ok((release, self.numbers(&entry).await?.map_err(not_out)?))
     }
 
-    async fn standing_of(&self, entry: &ReleaseEntry) -> Result<ReleaseStanding, Problem> {
+    pub(super) async fn standing_of(&self, entry: &ReleaseEntry) -> Result<ReleaseStanding, Problem> {
         if self.known_releases().contains(&Hash::of(&encode(&(entry, self.endorsers()?)))) {
             return Ok(if entry.is_too_large {
                 ReleaseStanding::TooLarge

@@ -65,6 +65,14 @@ impl<'a> Series<'a> {
         self.in_order(wanted).collect()
     }
 
+    /// The jobs that have a release in the list. One that was replaced from its first hour has none.
+    pub fn listed_jobs(&self) -> impl Iterator<Item = &'a LoggedJob> {
+        self.jobs.iter().copied().filter(|logged| {
+            let id = logged.job.id();
+            !self.retired.contains_key(&id) || self.in_order(|job, _| job.id() == id).next().is_some()
+        })
+    }
+
     /// The first [`RELEASES_ON_A_PAGE`] that start in the slot `from` or later, and any others that start with the last.
     pub fn page(&self, from: Slot) -> Vec<Listed> {
         let mut rest = self.in_order(|_, slots| slots.start >= from);

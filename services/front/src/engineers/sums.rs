@@ -16,7 +16,7 @@ use super::{
     report::{Columns, noisy},
     silent::Silent,
 };
-use crate::api::{Coverage, LabelledRow, Lack, ReleaseReport, ReleaseSummary, Selection};
+use crate::api::{Coverage, LabelledRow, Lack, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection};
 
 /// Why some releases cannot be added up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -141,13 +141,18 @@ impl Adding<'_> {
             Instalments::new((self.job, self.columns), reports.clone(), gaps.period, selection.starts());
         if let Some(days) = &days {
             (report.slots, report.coverage.phone_days) = (days.slots()?, days.phone_days());
-            report.hours_missed = report.hours_missed.min(report.slots.len());
             let silent = reports.clone().map(|it| &it.coverage.silent);
             report.coverage.silent = Silent::of_days(report.slots.days_touched(), silent);
             // A day goes by the release of its first instalment.
             let period = Slots::starting(report.slots.start.plus(24), report.slots.len());
             let firsts = reports.filter(|it| period.covers(it.slots));
             report.coverage.check_ins = Coverage::sum(firsts.clone().map(|it| &it.coverage)).check_ins;
+            let awaited = not_out
+                .iter()
+                .filter(|it| period.covers(it.slots) && it.standing != ReleaseStanding::NotCollected);
+            let answered = firsts.clone().map(|it| it.slots.len() - it.hours_missed);
+            report.hours_missed =
+                answered.chain(awaited.map(|it| it.slots.len())).fold(period.len(), u32::saturating_sub);
             report.job = firsts.map(|it| it.job).next_back().unwrap_or(report.job);
         }
         let keeps_date = self.columns.by_day.is_some_and(|it| self.kept.contains(&it.dimension));
