@@ -22,4 +22,14 @@ A section that ends the enclave [can be given up too](bug-gu1-two-gaps-in-giving
 ## A second reading
 "Cannot be counted first" is too strong. Only a cheat's token is in two hours, and either of its uploads may be the one that counts. A state can also close its slots in any order.
 The obstacle is the release. An enclave sums only the checkpoint that the range's **last** close names, and that one would lack an hour which was counted after it. So with today's builds, to pass over a slot would lose every longer release that holds it, even where more memory would have counted it.
-A fix needs enclaves that go by the close that was logged last, and an agenda and a retention that do too. That was not built.
+A fix needs enclaves that go by the close that was logged last, and an agenda and a retention that do too.
+
+## An attempt, which is not in the product
+That was built, in 174 lines. A node passed over a slot that had been uncountable for a minute with nobody at work on it, and went on trying it. Counts, releases and retention went by the close that was logged last.
+From then on the day's roots had version 2, so that an earlier release would refuse to build on them. A build that could not load one passed over nothing.
+
+In one run, the two hours after a bad one were released unaided, the bad one was then given up, and a later hour was whole. The other four tests of `stalls` passed. No test counted the bad slot after all, which is the case that matters most.
+
+It was left out because it trades a wait for a possible loss. If the bad slot is counted last, its root is the one that a long release needs. A node of an earlier release goes by the last slot, and deletes that root after seven days.
+So going back to that release for a week would lose saved uploads. A second copy of the root, under a label that such a node leaves alone, should close that gap, and was not tried.
+Even then the bad hour, and every release that covers it, would wait for a person.
