@@ -6,7 +6,7 @@
 
 **Cause.** A day added up the missed hours of all seven of its instalments, and cut that to 24. A release in which no phone was asked was taken to have withheld an instalment, unless the sum had no end.
 
-**Fix.** A day's missed hours are those of its first instalment, like its check-ins. A release that asked nobody is no instalment. A day that lacks a later one still says "at least".
+**Fix.** A day's missed hours are those of its first instalment, like its check-ins. A release that asked nobody is no instalment, and those at the end are left out however the days are chosen. Without that last step, the upper ends still differed: by 221, and after a second attempt by one. A day that lacks a later one still says "at least".
 
 **Cost.** Such a day is no longer marked "partial" in the console.
 

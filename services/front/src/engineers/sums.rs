@@ -6,7 +6,10 @@
 use std::collections::BTreeMap;
 
 use protocol::{CheckedJob, Day, Job, Slots};
-use query::{Caveat, Estimator, Interval, Total, days::MAX_DAYS_AGO};
+use query::{
+    Caveat, Estimator, Interval, Total,
+    days::{ByDay, MAX_DAYS_AGO},
+};
 use question::{Formula, Notes, Term, Value};
 
 use super::{
@@ -51,7 +54,9 @@ pub fn sum(
     by: Option<&[String]>,
     selection: Selection,
 ) -> Result<ReleaseReport, SumError> {
-    let last = releases.iter().rposition(|(_, it)| it.was_asked()).filter(|_| selection.to.is_none());
+    let last = releases.iter().rposition(|(_, it)| it.was_asked());
+    // The days of events that are asked for end long before their instalments do.
+    let last = last.filter(|last| selection.to.is_none() || ByDay::of(releases[*last].0).is_some());
     let releases = last.map_or(releases, |last| &releases[..=last]);
     let &(job, first) = releases.first().ok_or(SumError::Nothing)?;
     if !releases.iter().all(|(other, _)| asks_the_same(job, other)) {
@@ -141,7 +146,7 @@ impl Adding<'_> {
             Instalments::new((self.job, self.columns), reports.clone(), gaps.period, selection.starts());
         if let Some(days) = &days {
             (report.slots, report.coverage.phone_days) = (days.slots()?, days.phone_days());
-            let silent = reports.clone().map(|it| &it.coverage.silent);
+            let silent = reports.clone().filter(|it| it.was_asked()).map(|it| &it.coverage.silent);
             report.coverage.silent = Silent::of_days(report.slots.days_touched(), silent);
             // A day goes by the release of its first instalment.
             let period = Slots::starting(report.slots.start.plus(24), report.slots.len());
