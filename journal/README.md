@@ -706,6 +706,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [ND71: the import went on without a front that ran, but was cut off](bug-nd71-a-cut-off-fronts-settings.md)
 - [OP80: one role that could not start stopped its whole machine](bug-op80-one-role-stopped-its-machine.md)
 - [OP83: a removed triple that a restore brought back held up its releases for ever](bug-op83-a-removed-triple-came-back.md)
+- [OP81, OP85, AP83: an unreadable disk, a missing key and a narrow line](bug-op81-op85-ap83-three-small-faults.md)
 - [FR1: a command waited out a frozen first front](bug-fr1-a-command-waited-out-a-frozen-front.md)
 - [MC1: the model gave a sealer three seconds for any amount of copying](bug-mc1-the-model-timed-a-sealers-copying.md)
 - [LG3, LG5, LG8, LG10, LG11, RS8, RS13, RC4, DL10, ED11: small faults around one sick machine](bug-lg3-sick-peers-that-went-unheeded.md)
@@ -813,7 +814,8 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [RC70: one spent token spoiled an hour's verdicts](bug-rc70-a-spent-token-spoiled-a-list.md)
 - [JN24: nodes kept the counts of releases that were out](bug-jn24-released-counts-were-kept.md)
 - [ND70: keepers that restarted in turn, unnoticed, stopped receipts](bug-nd70-keepers-that-restart-unnoticed.md)
-- [Four suspected faults in changing groups](bug-four-suspected-faults-in-changing-groups.md)
+- [OP84, and three more suspected faults in changing groups](bug-four-suspected-faults-in-changing-groups.md)
+- [OP86: the status passes while a Raft group cannot reach one keeper](bug-op86-a-keeper-that-a-group-cannot-reach.md)
 - [GU1, GU2: two gaps in giving up](bug-gu1-two-gaps-in-giving-up.md)
 - [JN14, JN34, JO12: stalls on starved cores](bug-jn14-jn34-jo12-stalls-on-starved-cores.md)
 - [FL10: three kinds of test that assumed too much](bug-fl10-three-tests-that-assumed-too-much.md)

@@ -19,6 +19,8 @@ use crate::{
 
 /// For each 28 days. It takes 0.3% of what a phone allows.
 const BUDGET: Budget = Budget { epsilon: 0.24, delta: 1e-12 };
+/// So many times 28 days fit in a job.
+const MAX_TERMS: u32 = 14;
 /// So many sizes of schema have cohorts. The first and the last stand for all beyond them too.
 const SIZES: i64 = 4096;
 /// So many of them are below the size that the job was made for.
@@ -44,7 +46,13 @@ pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
         return None;
     }
     let (slots, renews) = match is_long(measured) {
-        true => (measured.slots, notes.renews),
+        true if notes.renews => (measured.slots, true),
+        // Jobs that begin together can then share one, though they end apart.
+        true => {
+            let hours =
+                measured.slots.len().next_multiple_of(24 * METER_DAYS).min(24 * MAX_TERMS * METER_DAYS);
+            (Slots::starting(measured.slots.start, hours.max(measured.slots.len())), false)
+        }
         false => (Slots::starting(first.slots().start, 24 * METER_DAYS), true),
     };
     let notes = Notes {
@@ -59,7 +67,7 @@ pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
     let domain = Domain::Range { first: least, count: SIZES as u64 };
     let job = Job {
         name: if hours == 24 { "respondents-1d".into() } else { format!("respondents-{hours}h") },
-        question: question(least, least.checked_add(SIZES - 1)?).text(),
+        question: question(least, least.checked_add(SIZES - 1)?, schema.size()).text(),
         notes: notes.text(),
         dimensions: vec![Dimension { column: SCHEMA_SIZE.into(), domain }],
         counters: Vec::new(),
@@ -76,7 +84,8 @@ pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
 pub fn serves(job: &Job, measured: &Job) -> bool {
     let (own, notes) = (Notes::of(job), Notes::of(measured));
     let lasts = match is_long(measured) {
-        true => job.slots == measured.slots && (own.renews || !notes.renews),
+        true if notes.renews => job.slots == measured.slots && own.renews,
+        true => job.slots.start == measured.slots.start && job.slots.end >= measured.slots.end,
         false => own.renews && !is_long(job) && job.slots.start == job.slots.start.day().slots().start,
     };
     lasts
@@ -130,17 +139,22 @@ fn sizes(job: &Job) -> Option<(i64, i64)> {
         return None;
     };
     let last = first.checked_add_unsigned(count.checked_sub(1)?)?;
-    let asks_it = || job.question.parse().is_ok_and(|it: Question| it == question(*first, last));
+    let asks_it = || {
+        let asked = Notes::of(job).schema_size.map(|own| question(*first, last, own));
+        asked.is_some() && job.question.parse().ok() == asked
+    };
     (column == SCHEMA_SIZE && job.counters.is_empty() && job.releases.len() == 1 && asks_it())
         .then_some((*first, last))
 }
 
-fn question(least: i64, most: i64) -> Question {
+/// A phone that was given no schema skips nothing for want of one. As in coverage, it is taken to have the job's `own`.
+fn question(least: i64, most: i64, own: i64) -> Question {
     let size = || Expr::column(SCHEMA_SIZE);
     let within = Expr::Case(vec![
         (size().between(None, Some(least)), Expr::Value(Value::Integer(least))),
         (size().between(Some(most), None), Expr::Value(Value::Integer(most))),
-        (Expr::ONE, size()),
+        (size().between(None, None), size()),
+        (Expr::ONE, Expr::Value(Value::Integer(own.max(least).min(most)))),
     ]);
     of_every_check_in().selecting(SCHEMA_SIZE, within)
 }

@@ -2,17 +2,20 @@
 
 use std::fs;
 
+use anyhow::Context;
 use deployment::Options;
-use front::api::Lack;
-use phone::{Limits, Schema};
-use protocol::{Hash, Job};
+use front::api::{Lack, Logged};
+use ledger_client::given_up;
+use phone::{Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
+use protocol::{Catalog, Entry, Hash, Job, ReleaseEntry};
 use query::Caveat;
 use question::Notes;
 
 use crate::{
     admission::{START, Stage},
     lacks::{check_in_with, create, create_measured, first, log, read, settle, start},
-    running::persist,
+    releases::Phones,
+    running::{persist, to_front, wait_until_offered},
     site::eventually,
 };
 
@@ -101,8 +104,50 @@ async fn an72_a_release_of_six_hours_goes_by_the_phones_of_those_hours() {
     settle(&stage, START.plus(72), &["six"]).await;
     assert_eq!(read(&stage, "get six 6"), early, "that day's census has changed it");
     let [skipped, healthy] = ["get six 7", "get six 11"].map(|it| read(&stage, it));
-    assert_eq!((first(&skipped), skipped.can_answer.unwrap().value), (lacking(3), 0.5));
+    assert_eq!(first(&skipped), lacking(3));
+    assert_eq!(
+        skipped.can_answer.map(|it| (it.value, it.high)),
+        Some((0.5, 1.0)),
+        "the rest may be withheld"
+    );
     assert_eq!((first(&healthy), healthy.caveats), (whole(6), vec![]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an80_no_release_is_whole_before_its_respondents_are_counted() {
+    let stage = start().await;
+    let plain = create(&stage, "plain", "days = 3", LOW_SCORES).await;
+    check_in(&stage, 12, plain, &[App::Own, App::Own]).await;
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '6h') {LOW_SCORES}");
+    let schema = Schema::EXAMPLE.parse().unwrap();
+    let job = query::compile("six", &sql, &schema, START.plus(30)).unwrap();
+    log(&stage, query::respondents::job_for(&job, START.plus(48).day(), &schema).unwrap()).await;
+    let job = log(&stage, job).await;
+    stage.advance_to(START.plus(30)).await;
+    check_in(&stage, 31, job, &[App::Own, App::Old]).await;
+    check_in(&stage, 55, job, &[App::Own, App::Own]).await;
+    settle(&stage, START.plus(60), &["six"]).await;
+    assert_eq!(["get six 1", "get six 5"].map(|it| first(&read(&stage, it))), [lacking(3), whole(6)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an82_phones_that_were_given_no_schema_are_respondents() {
+    let stage = start().await;
+    let job =
+        create_measured(&stage, "six", "days = 1, releases = '6h'", "COUNT(*) AS n FROM warnings").await;
+    stage.advance_to(START).await;
+    wait_until_offered(&stage.site, job).await;
+    let (deployment, (https, front)) = (stage.site.deployment(), to_front(&stage.site));
+    let config =
+        Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::for_tests());
+    let phones = Phones { config, https, front };
+    for _ in 0..6 {
+        let mut phone = Phone::open(phones.config.clone(), MemoryStorage::default()).unwrap();
+        phone.record(Warning::new(Columns::default())).unwrap();
+        phones.upload(phone, START.time()).await;
+    }
+    settle(&stage, START.plus(6), &["six"]).await;
+    assert_eq!(first(&read(&stage, "get six 1")), whole(6));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -168,7 +213,7 @@ async fn a_front_logs_a_count_of_respondents_for_each_job_that_no_other_will_do_
         ("daily", "days = 7", LOW_SCORES, vec![]),
         ("six", "releases = '6h, 1d'", LOW_SCORES, vec![("respondents-6h", 28)]),
         ("long", "days = 84", "COUNT(*) AS n FROM warnings", vec![("respondents-1d_", 84)]),
-        ("twin", "days = 84", LOW_SCORES, vec![]),
+        ("shorter", "days = 70", LOW_SCORES, vec![]),
     ];
     let mut expected = Vec::new();
     for (name, options, what, more) in jobs {
@@ -185,4 +230,47 @@ async fn a_front_logs_a_count_of_respondents_for_each_job_that_no_other_will_do_
         found.sort_by_key(|it| expected.iter().position(|wanted| wanted == it));
         assert_eq!(found, expected, "{name}");
     }
+}
+
+/// It is logged by hand, as an earlier release left it.
+#[tokio::test(flavor = "multi_thread")]
+async fn creating_a_running_job_again_logs_the_count_of_its_respondents() {
+    let stage = Stage::start(Options::default()).await;
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '6h') {LOW_SCORES}");
+    let job = Entry::Job(query::compile("six", &sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap());
+    crate::running::log(&stage.site, std::slice::from_ref(&job)).await;
+    stage.advance_to(START.plus(7)).await;
+    for front in stage.fronts() {
+        persist(async || front.job("six").await).await;
+    }
+    fs::write(stage.site.path("six.sql"), sql).unwrap();
+    assert!(eventually(|| stage.site.run("job create six.sql")).contains(&job.id().to_string()));
+    let counting = persist(async || stage.api.job("respondents-6h").await).await;
+    assert_eq!(counting.summary.slots.start, START.plus(24));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_no_longer_waits_for_the_numbers_that_measure_it_once_those_are_given_up() {
+    let stage = start().await;
+    let job = create_measured(&stage, "n", "days = 1", LOW_SCORES).await;
+    check_in(&stage, 12, job, &[App::Own, App::Own]).await;
+    settle(&stage, START.plus(24), &["n"]).await;
+    let deployment = stage.site.deployment();
+    // What a reader makes of it without any of those numbers, once the log `is_ready`.
+    let unmeasured = async |is_ready: &dyn Fn(&Catalog, &[ReleaseEntry]) -> bool| {
+        persist(async || {
+            let mut log = Catalog::new(deployment.trust()?.into());
+            log.advance(deployment.ledger()?.follow(Default::default(), &log.trust().ledger).await?.0);
+            let job = &log.jobs().get(&job).context("it is behind")?.job;
+            let logged = Logged::of(&log, job, START.day().slots(), None);
+            let wanted = logged.wanted();
+            anyhow::ensure!(wanted.len() == 2 && is_ready(&log, &wanted), "it is behind");
+            Ok((wanted, logged.with(&[], job).caveats))
+        })
+        .await
+    };
+    let (wanted, caveats) = unmeasured(&|_, _| true).await;
+    assert_eq!(caveats, [Caveat::CoveragePending]);
+    crate::running::log(&stage.site, &Vec::from_iter(wanted.iter().map(given_up::entry))).await;
+    assert_eq!(unmeasured(&|log, wanted| wanted.iter().all(|it| given_up::is_logged(log, it))).await.1, []);
 }

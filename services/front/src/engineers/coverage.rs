@@ -56,6 +56,8 @@ struct Part {
     /// Whether one of these very hours is about to take its place.
     awaits_census: bool,
     respondents: Sources,
+    /// See [`Sources::are_too_early`].
+    is_too_early: bool,
     /// Whether the job is over 28 days old by then.
     is_late: bool,
 }
@@ -108,7 +110,8 @@ impl Logged {
             };
             let (check_ins, census) = (uploads_in(catalog, slots), sources.latest(slots.end));
             let awaits_census = sources.coming.get(&slots) == Some(&true) && of_day(slots).is_none();
-            Part { slots, check_ins, census, awaits_census, respondents, is_late }
+            let is_too_early = respondents.charged.is_empty() && Sources::are_too_early(catalog, job, slots);
+            Part { slots, check_ins, census, awaits_census, respondents, is_too_early, is_late }
         };
         Self {
             context,
@@ -177,6 +180,34 @@ impl Logged {
     }
 }
 
+#[cfg(test)]
+impl Logged {
+    /// For the release of `job` over one day, if the log has only this `census` and this count of the day's `respondents`.
+    pub(super) fn measured_by(job: &Job, context: Context, census: Source, respondents: Source) -> Self {
+        let (slots, check_ins) = (respondents.entry.slots, respondents.uploads);
+        let size = Notes::of(job).schema_size.filter(|_| Caveat::depends_on_apps(job));
+        let is_ample = super::sources::is_ample(&respondents.job.scheduled(slots).unwrap(), check_ins);
+        Self {
+            context,
+            days: Vec::from_iter((census.entry.slots == slots).then(|| census.clone())),
+            parts: vec![Part {
+                slots,
+                check_ins,
+                census: Some(census),
+                awaits_census: false,
+                respondents: Sources {
+                    charged: Vec::from_iter(is_ample.then_some(respondents)),
+                    ..Sources::default()
+                },
+                is_too_early: false,
+                is_late: false,
+            }],
+            needed: size.map(|size| Needed { size, is_enough: true, follows_older: true }),
+            ..Self::default()
+        }
+    }
+}
+
 /// What is known of the check-ins of a [`Part`].
 struct Found {
     silent: Silent,
@@ -224,15 +255,17 @@ impl Part {
             );
             others.iter().for_each(|it| silent.add(Cause::App, census.slots, it.scaled(rest as f64)));
         }
-        silent.has_uncounted_apps =
-            is_pending || rest > 0 && others.is_none() && needed.is_some_and(|it| it.follows_older);
+        silent.has_uncounted_apps = is_pending
+            || self.is_too_early && own.is_none()
+            || rest > 0 && others.is_none() && needed.is_some_and(|it| it.follows_older);
 
         // A few hours' respondents are often too few to show either that nearly all have something, or that some lack it.
         let share = |lacking: Total| {
             let all = counted.check_ins as f64;
             let share = coverage::share(Total { value: all - lacking.value, ..lacking }.interval(), all)?;
             (own.is_none() && (is_shown(lacking) || rest == 0 && coverage::is_nearly_all(share)))
-                .then_some(share)
+                // Those that seem to lack it may be in withheld cohorts.
+                .then_some(Interval { high: 1.0, ..share })
         };
         let size = Notes::of(job).schema_size.filter(|_| needed.is_some());
         let is_as_old = self.respondents.charged.iter().all(|it| it.job.slots.start <= job.slots.start);

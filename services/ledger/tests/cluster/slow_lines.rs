@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use ledger_client::{Ledger, Visibility};
 use replica::Role;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     sync::watch,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::rig::{Cluster, Process, entries, eventually};
@@ -78,6 +80,53 @@ async fn lg2_entries_are_witnessed_though_a_round_trip_to_the_keepers_takes_thre
     // Until the ledger has measured its lines, far keepers look like silent ones. From then on, one try must do.
     eventually("a confirmed repeat", async || operator.append(&entries([0])).await.ok()).await;
     operator.append(&entries([1])).await.unwrap();
+}
+
+/// It must do so after ten seconds, and not after the seventy that far keepers are allowed.
+#[tokio::test]
+async fn nd80_a_proposer_that_can_call_nobody_gives_way_soon() {
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    cluster.replicas.fill_with(|| None);
+    let mut config = cluster.config(0);
+    let peers = config.machines.iter_mut().filter(|it| it.name != config.machine).map(|it| &mut it.address);
+    peers.chain(config.witnesses.values_mut()).for_each(|address| *address = "127.0.0.1:1".into());
+    cluster.replicas[0] = Some(Process::start(ledger::run(config, std::future::pending())));
+    eventually("its claim", async || {
+        cluster.status(0).await?.replica.waiting_for.filter(|what| what.contains("new leader"))
+    })
+    .await;
+    (1..3).for_each(|n| cluster.start_replica(n));
+    timeout(Duration::from_secs(60), cluster.append(&entries([1]))).await.expect("it keeps the lead");
+}
+
+#[tokio::test]
+async fn ap83_a_blob_is_stored_over_a_line_of_100_kb_a_second() {
+    let (mut cluster, listener) = (Cluster::new(), transport::listen("127.0.0.1:0").await.unwrap());
+    (0..4).for_each(|n| cluster.start_witness(n));
+    (0..3).for_each(|n| cluster.start_replica(n));
+    cluster.append(&entries([0])).await;
+    let (server, way) =
+        (cluster.replica(0).replicas().addresses()[0].clone(), listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let far = TcpStream::connect(&server).await.unwrap();
+            let ((mut asked, mut answered), (mut answers, mut requests)) =
+                (near.into_split(), far.into_split());
+            tokio::spawn(async move { tokio::io::copy(&mut answers, &mut answered).await });
+            tokio::spawn(async move {
+                let (mut piece, mut pace) =
+                    (vec![0; 10_000], tokio::time::interval(Duration::from_millis(100)));
+                while let length @ 1.. = asked.read(&mut piece).await? {
+                    pace.tick().await;
+                    requests.write_all(&piece[..length]).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    let (far, blob) = (Ledger::new(vec![way.to_string()], &cluster.token), Bytes::from(vec![7; 2_500_000]));
+    eventually("a stored blob", async || far.put_blob(Visibility::Public, blob.clone()).await.ok()).await;
 }
 
 #[tokio::test]
