@@ -344,9 +344,6 @@ fn most_advanced(reports: &BTreeMap<MachineId, Report>) -> Option<(MachineId, &R
 /// pass it over if one of the good disks is behind. This loses nothing vital, since the log that is kept has every vital entry of
 /// the most advanced. Nor does it excuse any machine: [`must_hear_everyone`] or [`may_hold_an_idle_copy`] has applied.
 ///
-/// A copy may also have inherited a vital entry of a generation which the kept log has left without it, and has added others since. One of
-/// the two must then go. It is the copy's, and is reported as lost, since the loss of the earlier generation reaches less far.
-///
 /// A true alarm is dropped only if a majority of the disks have been put back to before it. No disk then holds anything of what
 /// was lost, and the cold start says just what it would have said if they had been put back before the alarm was raised.
 fn behind_idle_copies(size: usize, reports: &BTreeMap<MachineId, Report>) -> Option<(MachineId, &Report)> {
@@ -357,11 +354,7 @@ fn behind_idle_copies(size: usize, reports: &BTreeMap<MachineId, Report>) -> Opt
         let is_idle_copy = |copy: &&Report| {
             let lacks_something = vouching.iter().any(|good| copy.would_undo(good))
                 && kept.last_evidence().is_some_and(|at| !copy.history().holds(at));
-            let is_outlived = copy.last_evidence().zip(kept.last_evidence()).is_some_and(|(theirs, ours)| {
-                theirs.generation < ours.generation && history.has_generation(theirs.generation)
-            });
             copy.adds_nothing_to(&history) && (lacks_something || copy.has_an_alarm_outside(&history))
-                || is_outlived && lacks_something
         };
         !ahead.is_empty() && vouching.len() >= majority(size) && ahead.iter().all(is_idle_copy)
     };

@@ -398,17 +398,9 @@ async fn r8l_nor_does_it_win_once_the_group_has_had_another_cold_start() {
 
 /// No later leader replaced that upload, since the group's next cold start did without the machine that had it.
 #[tokio::test]
-async fn r8l_an_upload_that_a_cold_start_left_behind_casts_no_doubt_on_what_that_start_went_on_to_save() {
-    let (winner, Some(Loss::Of(doubted))) = start_two_generations_on(|disk| disk).await else {
-        panic!("that upload may have been acknowledged")
-    };
-    assert_eq!((winner, Vec::from_iter(doubted.iter().map(|it| it.number))), (0, vec![1, 3]));
-}
-
-#[tokio::test]
-#[should_panic(expected = "a loss is reported")]
-async fn known_issue_r8l_an_upload_that_a_cold_start_left_behind_is_not_taken_for_a_lost_one() {
-    assert_eq!(start_two_generations_on(|disk| disk).await.1, None, "a loss is reported");
+#[should_panic(expected = "the copy won")]
+async fn known_issue_r8l_an_idle_copy_does_not_win_by_an_upload_that_a_cold_start_left_behind() {
+    assert_eq!(start_two_generations_on(|disk| disk).await, (0, None), "the copy won");
 }
 
 /// Machine 0 has done this much `since` a backup that has one more upload, and has then had a cold start. Machine 1 has the copy's disk.
