@@ -40,7 +40,7 @@ use bytes::Bytes;
 use enclave_host::ShardState;
 use protocol::{GroupId, Hash, PublicKey, ReleaseEntry, Slot};
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Notify, Semaphore, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -66,6 +66,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct Counter {
     agenda: watch::Sender<Arc<Agenda>>,
     turns: Turns,
+    /// A slot has been found to be stuck.
+    replan: Notify,
     /// The charged releases whose numbers the ledger lacked when it was last asked.
     unstored: Mutex<BTreeMap<Hash, ReleaseEntry>>,
     roots: Mutex<BTreeMap<RootName, Arc<Root>>>,
@@ -96,6 +98,7 @@ impl Default for Counter {
         Self {
             agenda: watch::Sender::default(),
             turns: Turns::default(),
+            replan: Notify::new(),
             unstored: Mutex::default(),
             roots: Mutex::default(),
             states: Cache::default(),
@@ -150,8 +153,8 @@ async fn keep_planning(node: &Arc<Node>) {
     loop {
         let (last, current) = (counter.agenda(), configuration.borrow_and_update().clone());
         let (agenda, planned_at) = {
-            let log = log.borrow();
-            (Arc::new(last.next(&log.catalog, &log.segments, &current)), place(&log))
+            let (stuck, log) = (counter.turns.stuck(), log.borrow());
+            (Arc::new(last.next(&log.catalog, &log.segments, &current, &stuck)), place(&log))
         };
         counter.agenda.send_replace(agenda.clone());
         start_tasks(node);
@@ -166,6 +169,7 @@ async fn keep_planning(node: &Arc<Node>) {
             _ = async { log.wait_for(|log| place(log) != planned_at).await.is_ok() } => {}
             _ = configuration.changed() => {}
             _ = is_copy.changed() => {}
+            () = counter.replan.notified() => {}
         }
     }
 }

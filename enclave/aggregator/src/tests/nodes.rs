@@ -263,7 +263,7 @@ fn a_node_that_has_restarted_opens_nothing_until_its_time_is_fresh() {
 #[test]
 fn a_checkpoint_of_a_newer_version_is_not_taken_for_damage() {
     let (_, node, _) = collecting(job(DENSE));
-    let root = encode(&(2u8, node.checkpoint(LOG, &[]).unwrap().manifest));
+    let root = encode(&(3u8, node.checkpoint(LOG, &[]).unwrap().manifest));
     assert!(
         matches!(node.ask::<()>(Request::Load(1, Some(root.into()))), Err(Refusal::Other(why)) if why.contains("version"))
     );

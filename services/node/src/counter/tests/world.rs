@@ -108,7 +108,7 @@ impl World {
 
     /// A node that has run all along and one that has just started must agree on it.
     pub fn agenda(&mut self) -> Arc<Agenda> {
-        let next = |last: &Agenda| last.next(&self.catalog, &self.segments, &self.configuration);
+        let next = |last: &Agenda| last.next(&self.catalog, &self.segments, &self.configuration, &[]);
         let (running, started) = (next(&self.last), next(&Agenda::default()));
         assert_eq!(running, started);
         self.last = running.into();
@@ -153,7 +153,13 @@ pub fn root(mark: u8) -> RootName {
 
 pub fn count(slot: u32, keys: &[u8], previous: Option<u8>) -> Task {
     let keys = keys.iter().copied().map(key).collect();
-    Task::Count(Count { shard: SHARD, slot: hour(slot), keys, previous: previous.map(root) })
+    Task::Count(Count {
+        shard: SHARD,
+        slot: hour(slot),
+        keys,
+        previous: previous.map(root),
+        passes_over: false,
+    })
 }
 
 fn job(length: u32) -> Job {
