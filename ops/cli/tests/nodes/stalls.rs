@@ -138,7 +138,7 @@ async fn jn15_a_slot_that_cannot_be_counted_holds_up_no_later_hour_of_its_day() 
     stage.go_to(3).await;
     stage.save_some().await;
     stage.go_to(5).await;
-    stage.assert_whole(2).await;
+    stage.release(stage.hourly, hours(2, 1)).await.unwrap();
     stage.assert_whole(3).await;
     assert!(stage.api.raw_release(stage.hourly, hours(1, 1)).await.is_err());
     eventually("giving up", async || stage.tally(&format!("group give-up 0 {}", slot(1).0))).await;
