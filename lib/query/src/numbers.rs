@@ -54,6 +54,22 @@ impl Numbers {
             aggregates.push(Wanted { name: "count".into(), aggregate, at, is_selected: false });
             counters = Counters::of(&aggregates, &selection.taken())?;
         }
+        // An attempt at AP72: a counter of the uploads that have a new row stands for `uploads` in arithmetic.
+        let is_tried = std::env::var_os("TRY").is_some() && needs_all_uploads(&derived, None, &[], false);
+        if let Some(at) = aggregates.first().map(|it| it.at).filter(|_| is_tried) {
+            let adds = if table.is_sampled { Expr::First(1, Expr::ONE.into()) } else { Expr::ONE };
+            let aggregate = Aggregate::Count(Count { adds, cap: 1, noise: None, most_per_row: 1 });
+            aggregates.push(Wanted { name: "fresh".into(), aggregate, at, is_selected: false });
+            counters = Counters::of(&aggregates, &selection.taken())?;
+            fn replaced(term: Term, by: usize) -> Term {
+                match term {
+                    Term::Count(0) => Term::Count(by),
+                    Term::Apply(it, all) => it.of(all.into_iter().map(|it| replaced(it, by)).collect::<Vec<_>>()),
+                    other => other,
+                }
+            }
+            derived = derived.into_iter().map(|(name, it)| (name, replaced(it, aggregates.len()))).collect();
+        }
         let resolve = |term| resolved(term, &counters.terms);
         Ok(Self {
             derived: derived.into_iter().map(|(name, term)| (name, resolve(term))).collect(),

@@ -341,3 +341,31 @@ fn known_issue_ap72_a_phone_that_was_warned_on_one_day_is_in_uploads_once() {
     });
     assert_eq!(cells.sum::<usize>(), 1, "it is in uploads twice");
 }
+
+/// Run it with and without `TRY`. Of 100 warned phones, 27 report after their check-in.
+#[test]
+fn ap72_attempt() {
+    for bounds in [", contribution_bounds_per_group => (0, 3)", ""] {
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) COUNT(*{bounds}) AS n, COUNTIF(was_reported{bounds}) AS r, n / uploads AS e FROM warnings"
+        );
+        let job = query::compile("a", &sql, &Schema::EXAMPLE.parse().unwrap(), crate::world::FIRST_DAY.slots().start).unwrap();
+        let mut totals = vec![0; job.columns()];
+        for number in 0..100 {
+            let mut world = World::new([job.clone()]);
+            let mut phone = world.phone();
+            let id = phone.record(Event::from(warning(1)).at(world.time - 4 * HOUR)).unwrap();
+            for _ in 0..2 {
+                for (_, counts) in world.collect(&mut phone).remove(0) {
+                    totals.iter_mut().zip([1].iter().chain(&counts)).for_each(|(total, count)| *total += count);
+                }
+                (number < 27).then(|| phone.record_action(id, Action::Reported).unwrap());
+                world.pass(24);
+            }
+        }
+        let noise = job.releases[0].calibrations.values().next().unwrap().variances.iter().map(|it| (*it as f64).sqrt() as u64);
+        let names = ["uploads"].into_iter().chain(job.counters.iter().map(|it| it.name.as_str()));
+        let at_least = query::Caveat::bounded_columns(&job);
+        println!("== {bounds}: {:?}", Vec::from_iter(names.zip(totals).zip(noise).zip(at_least)));
+    }
+}
