@@ -194,3 +194,12 @@ on("last day", "a link keeps its release, though over 48 have come since", async
   assert.equal(await page.getByLabel("Release", { exact: true }).inputValue(), String(START + 12));
   await see(page.locator(".breakdown"), /^30$/);
 });
+
+on("new schema", "an open page marks its numbers once the schema has outgrown their job", async (page) => {
+  await open(page, "platforms", { count: "n" });
+  assert.doesNotMatch(await page.locator("main").innerText(), /gained values of platform/);
+  const file = `${process.env.TALLY_DIR}/../grown.toml`;
+  await writeFile(file, tally("schema", "show").replace('"ios"]', '"ios", "watch"]').replace("[75, 25]", "[75, 24, 1]"));
+  tally("schema", "apply", file);
+  await see(page, "gained values of platform");
+});

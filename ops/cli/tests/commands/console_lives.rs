@@ -138,4 +138,5 @@ async fn the_console_follows_jobs_that_renew_are_retired_and_change_their_questi
     retire("coverage").await;
     end(&stage, 4).await;
     browse("last day").await.unwrap();
+    browse("new schema").await.unwrap();
 }

@@ -18,6 +18,9 @@ const MAX_WITHHELD_ROWS = 8;
 /** The caveats that healthy jobs have too. */
 const QUIET = ["older_apps", "may_be_outgrown"];
 
+/** A release's marks depend on it, so reports are kept only while it stays the same. Results can be shown without it. */
+const presentSchema = () => get("schema").then(JSON.stringify, () => null);
+
 export async function results({ id, query, signal }) {
   const jobs = await get("jobs");
   if (jobs.length === 0) {
@@ -31,7 +34,8 @@ export async function results({ id, query, signal }) {
   // The address holds a name, which covers every job that has had it, or one job's id.
   id ||= encodeURIComponent((jobs.find((job) => job.releases_charged > 0 && job.owner !== OWN_JOBS) ?? jobs.find((job) => job.owner !== OWN_JOBS) ?? jobs[0]).name);
   id = encodeURIComponent(decodeURIComponent(id));
-  const [report, fetched] = [await get(`jobs/${id}`), new Map()];
+  let [schema, fetched] = [await presentSchema(), new Map()];
+  const report = await get(`jobs/${id}`);
   const [body, trouble, standing] = [h("div", { class: "page" }), h("div"), h("div")];
   let [latest, drawn, current] = [null, null, report];
 
@@ -70,7 +74,8 @@ export async function results({ id, query, signal }) {
   async function showWhatIsNew() {
     // Drawing again would close a list that someone has open.
     if (CSS.supports("selector(:open)") && body.querySelector("select:open")) return;
-    const [state, { witnessed_time: now }] = await Promise.all([get("jobs").then(stateIn), get("time")]);
+    const [state, { witnessed_time: now }, present] = await Promise.all([get("jobs").then(stateIn), get("time"), presentSchema()]);
+    if (present !== schema) [schema, fetched, seen] = [present, new Map(), null];
     const isUnderWay = ({ standing, due, report }) => standing === "pending" || (standing === "open" && due <= now) || isProvisional(report);
     const { standing, due } = drawn.release;
     const isWaitStale = standing === "open" && wait(due - now) !== wait(due - drawn.now);
