@@ -232,6 +232,29 @@ async fn a_front_logs_a_count_of_respondents_for_each_job_that_no_other_will_do_
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn vl1_a_long_job_gets_a_count_of_respondents_though_the_same_one_was_retired() {
+    let stage = Stage::start(Options::default()).await;
+    let create = async |name: &str, days: u32| {
+        let sql =
+            format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.3, days = {days}) {LOW_SCORES}");
+        fs::write(stage.site.path(&format!("{name}.sql")), sql).unwrap();
+        eventually(|| stage.site.run(&format!("job create {name}.sql")));
+        for front in stage.fronts() {
+            persist(async || front.job(name).await).await;
+        }
+        let all = persist(async || stage.api.jobs().await).await;
+        Vec::from_iter(all.into_iter().filter(|it| it.name.starts_with("respondents")))
+    };
+    let retired = create("first", 30).await.remove(0);
+    for name in ["first", &retired.name] {
+        eventually(|| stage.site.run(&format!("job retire {name}")));
+    }
+    let counts = create("second", 40).await;
+    let others = Vec::from_iter(counts.iter().filter(|it| it.id != retired.id).map(|it| it.slots));
+    assert_eq!(others, [retired.slots]);
+}
+
 /// It is logged by hand, as an earlier release left it.
 #[tokio::test(flavor = "multi_thread")]
 async fn creating_a_running_job_again_logs_the_count_of_its_respondents() {

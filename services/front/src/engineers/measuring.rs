@@ -72,13 +72,14 @@ impl Neighbours {
             return None;
         }
         let schema = (self.schema)()?;
-        let term = |day: Day| {
-            let term = respondents::job_for(job, day, &schema)?;
-            Job { name: self.unused_name(&term.name, job), ..term }.check(self.trust()).ok().map(Arc::new)
+        let term = |retired_before: usize| {
+            // A long job's can begin only with that job, so it takes another name in place of a later day.
+            let (days, underscores) = if is_long { (0, retired_before) } else { (retired_before, 0) };
+            let term = respondents::job_for(job, self.first_days(job).nth(days)?, &schema)?;
+            let name = self.unused_name(&(term.name.clone() + &"_".repeat(underscores)), job);
+            Job { name, ..term }.check(self.trust()).ok().map(Arc::new)
         };
-        // A long job's can begin only with that job.
-        let days = self.first_days(job).take(if is_long { 1 } else { usize::MAX });
-        let found = days.map_while(term).find(|it| !self.retired.contains(&it.id()));
+        let found = (0..).map_while(term).find(|it| !self.retired.contains(&it.id()));
         found.filter(|it| respondents::serves(it, job) && (is_long || self.begins_soon(it)))
     }
 
