@@ -189,6 +189,7 @@ Where a later decision replaced part of a page, this index says so.
 - [What a row lacks](what-a-row-lacks.md)
 - [Phones that do not answer](phones-that-do-not-answer.md)
 - [Counting respondents](counting-respondents.md)
+- [VL1: a long job got no count of respondents after one was retired](bug-vl1-a-retired-count-of-respondents.md)
 - [What a watermark promises](what-a-watermark-promises.md)
 
 ## Bugs
@@ -828,7 +829,7 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [AP81: a retired job's whole days said that they had missed every hour](bug-ap81-a-retired-jobs-days-missed-every-hour.md)
 - [AP82: the API's export and the command's had different columns](bug-ap82-two-exports-with-other-columns.md)
 - [CS43 to CS45: Prometheus, sums and exports differed from the rest](bug-cs43-prometheus-and-warnings-that-differed.md)
-- [CS80: an open page of results misses that the schema has grown](bug-cs80-an-open-page-misses-a-grown-schema.md). Open.
+- [CS80: an open page of results missed that the schema had grown](bug-cs80-an-open-page-misses-a-grown-schema.md)
 - [CS40 to CS42: open pages went stale, and a difference had two sets of ends](bug-cs40-open-pages-went-stale.md)
 - [AN70 to AN75: what the census cannot tell](bug-an70-an75-what-the-census-cannot-tell.md)
 - [FL14: tests wanted the status to pass in a lost hour](bug-fl14-a-test-wanted-a-lost-hour-to-pass.md)

@@ -87,4 +87,25 @@ On a machine at a load of 50 to 150, 30 runs held, six of them on nodes. *power*
 | *power* | Its doctor said that the run proved too little. The 22 other spoiled records were caught | The last power cut, of one second, was undone 5 s late, so no late second was left to judge |
 | *power*, on nodes | `receipts-resume`, at 38 s | The fleet records a fault once it has struck. Receipts stopped when that cut was due, at 37.7 s, and it was recorded at 40.5 s. The rule allows two seconds |
 
-Both were played with debug programs, and neither was played again. The second needs the history to say when a blow began. No limit was changed.
+Both were played with debug programs, and neither was played again. No limit was changed.
+
+The history now says how long each fault took to strike, and `receipts-resume` counts it as in force from its first blow. Someone who did not write that read it: the rule judges fewer seconds, all of them under a fault, and losses keep their time.
+The first failure needs no fix. A run whose machine is too busy to leave a late second to judge has proved too little, and says so.
+
+## The first bugs' scripts, played again
+The 142 scripts that first showed the bugs of `0a02a54c` were played on `aff0fa36`. 128 passed as they were. AN14 ended in an error at a load of 140, when its job missed eight hours, and passed when played again.
+CN15 lacked `pyarrow`, and passed with it. The other twelve relied on something that a fix had changed. Their adapted copies passed, and each showed its bug on `0a02a54c`.
+
+| Scripts | What the copy does otherwise |
+|---|---|
+| AP5, AP11 | It finds the history in a file for each upload. AP11 accepts an entry that says that it is damaged |
+| PH9 | It passes over two files that no longer exist. Their successors are empty, so cannot be cut short |
+| KD6, RC1 | It accepts a phone that seals nothing for a lost hour |
+| OP6, PH3 | It goes on when `group remove` is refused |
+| RS1, RS2, RS3 | It takes the step that the status names: `group rebuild`, a new rotation, or `refill-ledger` |
+| RS13 | It accepts a status that fails and names the witness |
+| LG12 | It lets witnessed time wait |
+
+A second reader found AP11's and LG12's copies looser than their promises need. In a later hour, RC1 did not show on `0a02a54c` for that reader, in either form.
+
+The six rehearsals of `make upgrade-test` were played on `aff0fa36` too. Four passed. At a load of 140, `0.1-tls` and `0a02a54c-raft-tls` ran out of load before their restarts were done, and so failed, with no promise broken.
