@@ -8,4 +8,7 @@ An independent test of [the fix of CS40](bug-cs40-open-pages-went-stale.md) foun
 
 **Fix.** It asks for the schema with the list of jobs, and drops the reports that it kept when that changes.
 
+A first version asked for the schema before the job. CI refused it, since `lying-front.test.js` demands that a job with a bad name leads to no further request.
+The test's first form looked for "outgrown", where a grouped column gets "Unlisted values", and so failed with the fix too.
+
 **Test.** The step "new schema" of `lives.test.js`. **Cost:** one more request every three seconds from an open page of results, as large as the schema.

@@ -34,8 +34,8 @@ export async function results({ id, query, signal }) {
   // The address holds a name, which covers every job that has had it, or one job's id.
   id ||= encodeURIComponent((jobs.find((job) => job.releases_charged > 0 && job.owner !== OWN_JOBS) ?? jobs.find((job) => job.owner !== OWN_JOBS) ?? jobs[0]).name);
   id = encodeURIComponent(decodeURIComponent(id));
-  let [schema, fetched] = [await presentSchema(), new Map()];
   const report = await get(`jobs/${id}`);
+  let [schema, fetched] = [await presentSchema(), new Map()];
   const [body, trouble, standing] = [h("div", { class: "page" }), h("div"), h("div")];
   let [latest, drawn, current] = [null, null, report];
 
