@@ -833,4 +833,5 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [CS40 to CS42: open pages went stale, and a difference had two sets of ends](bug-cs40-open-pages-went-stale.md)
 - [AN70 to AN75: what the census cannot tell](bug-an70-an75-what-the-census-cannot-tell.md)
 - [FL14: tests wanted the status to pass in a lost hour](bug-fl14-a-test-wanted-a-lost-hour-to-pass.md)
+- [FL15: a test raced the measuring of a slow line](bug-fl15-a-test-raced-the-measuring-of-a-line.md)
 - [FL13: an outage left less than an hour to retry in](bug-fl13-less-than-an-hour-of-grace.md)

@@ -284,6 +284,8 @@ fn dl5_a_lone_keeper_is_named_if_its_line_is_slow_or_its_disk_hangs() {
     let ward = Ward::open(Core::Segments, false);
     let (keeper, site) = (ward.patient(Role::Keeper), &ward.stage.site);
     let case = ward.infect(keeper, SlowLine);
+    // Nodes adapt to a round trip of up to 20 s, and their calls then succeed.
+    ward.links.set_delay("keeper-1", Duration::from_secs(11));
     until_status_blames(site, &["calls to the keeper on keeper-1 fail"]);
     ward.links.set_isolated("keeper-1", true);
     keeper.restart().unwrap();
