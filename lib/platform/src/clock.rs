@@ -72,13 +72,16 @@ impl Clock {
         Duration::try_from_secs_f64(protocol.as_secs_f64() / self.speed().max(1.0)).unwrap_or(protocol)
     }
 
-    /// Waits for `protocol` to pass on this clock, following its changes of speed, and for at least 50
+    /// Waits for `length` to pass on this clock, following its changes of speed, and for at least 50
     /// real milliseconds. A clock that stops or goes back cannot make the wait longer than real time would.
-    pub async fn sleep(&self, protocol: Duration) {
+    ///
+    /// The wait begins before `length` is called. So if that reads the clock, a jump just after it counts as time passed.
+    pub async fn sleep(&self, length: impl FnOnce() -> Duration) {
         if self.0.is_none() {
-            return tokio::time::sleep(protocol.max(SHORTEST_SLEEP)).await;
+            return tokio::time::sleep(length().max(SHORTEST_SLEEP)).await;
         }
-        let (mut left, mut before, mut nap) = (protocol, self.exactly_now(), SHORTEST_SLEEP);
+        let mut before = self.exactly_now();
+        let (mut left, mut nap) = (length(), SHORTEST_SLEEP);
         while !nap.is_zero() {
             tokio::time::sleep(nap).await;
             let now = self.exactly_now();

@@ -37,7 +37,7 @@ async fn a_sleeper_follows_a_change_of_speed() {
     let path = folder.path().join("clock.json");
     ClockPlan::starting_now(1_000, 0.0).write(&path).unwrap();
     let clock = Clock::follow(&path).unwrap();
-    let mut sleeper = Box::pin(clock.sleep(DAY));
+    let mut sleeper = Box::pin(clock.sleep(|| DAY));
     assert!(timeout(Duration::from_millis(120), &mut sleeper).await.is_err());
     assert_eq!((clock.now(), clock.real(DAY)), (1_000, DAY));
 
@@ -58,7 +58,24 @@ async fn a_sleep_neither_spins_on_a_fast_clock_nor_hangs_on_a_stopped_one() {
     for speed in [1e9, 0.0] {
         ClockPlan::starting_now(1_000, speed).write(&path).unwrap();
         let (clock, started) = (Clock::follow(&path).unwrap(), Instant::now());
-        timeout(DEADLINE, clock.sleep(Duration::from_millis(100))).await.unwrap();
+        timeout(DEADLINE, clock.sleep(|| Duration::from_millis(100))).await.unwrap();
         assert!(started.elapsed() >= Duration::from_millis(50));
     }
+}
+
+#[tokio::test]
+async fn a_jump_just_after_a_sleeper_has_read_the_clock_wakes_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("clock.json");
+    ClockPlan::starting_now(0, 1.0).write(&path).unwrap();
+    let clock = Clock::follow(&path).unwrap();
+    let until_tomorrow = || {
+        let left = DAY - Duration::from_secs(clock.now());
+        ClockPlan::starting_now(2 * DAY.as_secs(), 1.0).write(&path).unwrap();
+        while clock.now() < DAY.as_secs() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        left
+    };
+    timeout(DEADLINE, clock.sleep(until_tomorrow)).await.unwrap();
 }

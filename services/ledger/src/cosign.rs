@@ -154,11 +154,11 @@ impl Cosigning {
                 tracing::info!("checkpoints are being witnessed again");
             }
             // Counted from witnessed time, not from now, in case the clocks jumped during the round.
-            let age = Duration::from_secs(node.clock.read().time.saturating_sub(witnessed.time()));
+            let age = || Duration::from_secs(node.clock.read().time.saturating_sub(witnessed.time()));
             let size = witnessed.checkpoint().size;
             tokio::select! {
                 grown = node.wait_for(|state| (state.tree.size() > size).then_some(())) => grown?,
-                () = node.clock.inner().sleep(RENEW_EVERY.saturating_sub(age).max(RENEW_STALE_EVERY)) => {}
+                () = node.clock.inner().sleep(|| RENEW_EVERY.saturating_sub(age()).max(RENEW_STALE_EVERY)) => {}
                 () = self.quorum_goes_missing() => {}
             }
         }
