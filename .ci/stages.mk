@@ -1,6 +1,6 @@
-# The stages of `make test`, which tools/ci runs. See journal/fast-ci.md.
+# The stages of `make test`, which tools/ci runs. See journal/three-lanes.md.
 
-STAGES = build sdk test-tools lint fuzz enclave tests doctests outside taint
+STAGES = build sdk test-tools lint fuzz enclave doctests computing waiting deadlines outside taint
 
 cores := $(shell nproc)
 ifeq ($(shell [ $(cores) -ge 8 ] && echo many),many)
@@ -13,24 +13,24 @@ else
     side_jobs := $(cores)
 endif
 ASIDE = CARGO_BUILD_JOBS=$(side_jobs) nice
-# A place stands for about one busy core (.config/nextest.toml). The other cores are for bursts.
-TESTS_AT_ONCE ?= $(shell echo $$((($(cores) * 3 + 2) / 4)))
+# Most tests of the lane `waiting` keep about half a core busy. The rest is for bursts.
+TESTS_AT_ONCE ?= $(cores)
 
 .PHONY: stage-all $(STAGES) $(STAGES:%=stage-%)
 stage-all: $(STAGES:%=stage-%)
 $(STAGES:%=stage-%): stage-%:
 	tools/ci --stage $*
 
-stage-tests: stage-build stage-sdk stage-test-tools
+stage-waiting stage-deadlines: stage-build stage-sdk stage-test-tools
+stage-computing: stage-build stage-test-tools
 stage-doctests stage-outside: stage-build
 stage-taint: stage-build stage-enclave
 ifneq ($(filter stage-all,$(MAKECMDGOALS)),)
-# Servers keep real time, so none runs beside a compiler.
-stage-tests stage-outside: stage-sdk stage-test-tools stage-lint stage-fuzz stage-enclave stage-doctests
-# These two need quiet cores. One thread carries every link of `outside`, and an enclave under Valgrind has five seconds
-# to answer. So they come last, and run side by side only if each can have eight of its own.
-stage-outside stage-taint: stage-tests
-stage-taint: $(shell [ $(cores) -ge 16 ] || echo stage-outside)
+# Servers keep real time, so none runs beside a compiler, or beside a test that only computes.
+stage-waiting: stage-lint stage-fuzz stage-enclave stage-doctests stage-computing
+# These three take cores of their own. One thread carries every link of `outside`, and an enclave under Valgrind has five
+# seconds to answer.
+stage-deadlines stage-outside stage-taint: stage-waiting
 endif
 
 # Programs and tests in one command: apart, their libraries get different features, and are compiled twice.
@@ -64,15 +64,24 @@ enclave:
 	$(ASIDE) tools/build-release --taint-check
 	$(ASIDE) tools/build-release
 
-tests:
-	cargo nextest run --locked --workspace --test-threads $(TESTS_AT_ONCE)
-
 doctests:
 	$(ASIDE) cargo test --locked --workspace --doc --no-fail-fast
 
+# The three lanes of .config/nextest.toml.
+LANE = cargo nextest run --locked --workspace --profile $@
+
+computing:
+	$(LANE) -E 'group(computing)' --test-threads $(build_jobs)
+
+waiting:
+	$(LANE) -E 'not (group(computing) | group(deadlines))' --test-threads $(TESTS_AT_ONCE)
+
+deadlines:
+	$(LANE) -E 'group(deadlines)' --test-threads $(cores)
+
 outside:
-	tools/pin --first 8 outside/run test
+	tools/own-cores 8 outside/run test
 
 taint:
 	tools/install oblivious
-	tools/check-oblivious
+	tools/own-cores 4 tools/check-oblivious
