@@ -193,7 +193,7 @@ Where a later decision replaced part of a page, this index says so.
 - [What a watermark promises](what-a-watermark-promises.md)
 
 ## Bugs
-Each page says how one bug showed, what caused it, how it was fixed and what that cost. Those that are still open are in [the README](../README.md#known-issues).
+Each page says how one bug showed, what caused it, how it was fixed and what that cost. Those that are still open are in [the README](../docs/known-issues.md).
 A page says who found its bug: the review of `998b8ca`, an independent tester, or the check of the promises. A page that names nobody is of a bug that came up while a neighbouring fix was being written or reviewed, where that was not recorded.
 
 - [E1: in a long job, nearly all phones held back on the same day](bug-e1-worst-case-noise-and-the-pace.md)

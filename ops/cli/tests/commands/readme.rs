@@ -1,4 +1,4 @@
-//! The README: its commands are run as a newcomer would paste them, and its answer and its links are checked.
+//! The first pages that a newcomer reads, whose commands are run as they would be pasted, and the manual's links.
 
 use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
 
@@ -7,7 +7,11 @@ use crate::{
     site::{Site, TALLY, repository},
 };
 
-const README: &str = include_str!("../../../../README.md");
+const PAGES: &str = concat!(
+    include_str!("../../../../README.md"),
+    include_str!("../../../../docs/start.md"),
+    include_str!("../../../../CONTRIBUTING.md")
+);
 
 /// Stands in for the reader. It leaves the servers running in the background in place of a second terminal, and at an
 /// address of this test's own. Commands that take minutes, and have tests of their own, are only checked to exist.
@@ -34,7 +38,7 @@ tally() {
 "#;
 
 fn blocks(language: &str) -> impl Iterator<Item = &'static str> {
-    README
+    PAGES
         .split("```")
         .skip(1)
         .step_by(2)
@@ -84,16 +88,27 @@ fn the_readmes_question_has_the_answer_shown() {
 }
 
 #[test]
-fn the_readmes_links_lead_somewhere() {
-    for link in README.split("](").skip(1).filter_map(|rest| rest.split(')').next()) {
-        let (path, heading) = link.split_once('#').unwrap_or((link, ""));
-        let path = repository(if path.is_empty() { "README.md" } else { path });
-        assert!(path.exists() && (heading.is_empty() || has_heading(&path, heading)), "{link}");
+fn the_manuals_links_lead_somewhere() {
+    let files = ["", "docs"].into_iter().flat_map(|folder| fs::read_dir(repository(folder)).unwrap());
+    let pages = files.map(|it| it.unwrap().path()).filter(|it| it.extension().is_some_and(|it| it == "md"));
+    let mut broken = Vec::new();
+    for page in pages {
+        let text = fs::read_to_string(&page).unwrap();
+        let links = text.split("](").skip(1).filter_map(|rest| rest.split(')').next());
+        for link in links.filter(|it| !it.contains("://")) {
+            let (path, heading) = link.split_once('#').unwrap_or((link, ""));
+            let path = if path.is_empty() { page.clone() } else { page.with_file_name(path) };
+            if !path.exists() || !heading.is_empty() && !has_heading(&path, heading) {
+                broken.push(format!("{}: {link}", page.display()));
+            }
+        }
     }
+    assert!(broken.is_empty(), "{broken:#?}");
 }
 
 fn has_heading(page: &Path, anchor: &str) -> bool {
     let text = fs::read_to_string(page).unwrap();
     let mut headings = text.lines().filter_map(|line| line.strip_prefix('#'));
-    headings.any(|words| words.trim_start_matches('#').trim().to_lowercase().replace(' ', "-") == anchor)
+    let is_dropped = |letter: char| !letter.is_alphanumeric() && !" -_".contains(letter);
+    headings.any(|words| words.replace(is_dropped, "").trim().to_lowercase().replace(' ', "-") == anchor)
 }
