@@ -14,7 +14,7 @@ The network is a tunnel that runs on the machines' own cores, with a round trip 
 Each column is **one run**.
 
 ## The table
-In all three, every release agreed with the generators' records.
+In all three, every release agreed with the generators' records. The table leaves out the few whole phones that run beside the load, and do not retry: 5 of 3,642 got no receipt at one site, and 104 of 3,639 across regions.
 
 | | One site | Three regions | One site, pushed | The limit |
 |---|---|---|---|---|
@@ -25,7 +25,7 @@ In all three, every release agreed with the generators' records.
 | **A check-in:** median; p99 | **130; 247 ms** | **352; 2,056 ms** | 138; 1,810 ms | 18 ms, or 154 across regions (1) |
 | Of that, from the front to its answer: mean | 71 ms | 270 ms | 121 ms | 8 ms, or 144 |
 | Generators had finished: half; 90%; the last | 122.7; 123.1; 123.2 s | 123.3; 123.6; 123.7 s | 92.4; 92.7; 92.9 s | 120.8 s, or 90 |
-| From a slot's being due to its count's start | 0.2 to 2.5 s | 11 to 25 s | 2 to 46 s, growing | Under a second |
+| From a slot's being due to its count's start | 0.2 to 2.5 s | 18 to 26 s | 2 to 46 s, growing | Under a second |
 | **Counting a slot:** median; 90%; the slowest | **5.7; 6.3; 6.6 s** | 6.7; 8.6; 9.2 s | 11.3; 12.4; 12.9 s | 0.24 s, or 0.47 (2) |
 | From the last count to its releases: half; 90%; the last | 1.0; 1.3; 1.3 s | 2.8; 4.1; 5.0 s | 1.2; 1.7; 1.9 s | A few commits |
 | **CPU for a check-in**, all of Tally's servers | **431 µs** | 439 µs | 162 µs | 104 µs (3) |
@@ -54,7 +54,7 @@ On the relays' machines the tunnel and its kernel threads took another 475 µs a
   against 590 at one site, for the same jobs.
 - **The p99 across regions comes from two episodes.** The first three seconds were slow, probably while connections warmed. From the 79th to the 86th the p99 reached 7.8 s, and in those seconds one node's host took up to a third of its
   cores. That is only one of three copies, so it should have cost nothing. We have not traced why it did. In the other seconds the p99 was mostly 450 to 900 ms.
-- **Across regions slots finished 11 to 25 s late.** The ledger logged that its probes were refused or shown old views. With hours of ten seconds that is two hours' grace, so this is probably the fast clock's doing.
+- **Across regions slots finished 18 to 26 s late.** The ledger logged that its probes were refused or shown old views. With hours of ten seconds that is two hours' grace, so this is probably the fast clock's doing.
 - **Two relays lost a quarter and a third of their cores' time to their hosts,** and carried the least.
 
 ## What to do about it, in order
