@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{Catalog, Day, Endorsers, GroupId, Hash, Slot, Slots, Subject};
+use protocol::{Catalog, Day, GroupId, Hash, Slot, Slots, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::Document;
@@ -38,24 +38,27 @@ impl Document {
         self.groups.keys().copied().filter(|group| self.is_shard(*group))
     }
 
-    /// The build that is to hold the keys of `shard` for `day`. `None` until a shard has been offered, or there has been an upgrade.
+    /// The build that is to hold the keys of `shard` for `day`. `None` until an endorsed build has been offered, or there has been an
+    /// upgrade.
     ///
-    /// Builds do not share the tokens that they have seen. So with tokens on, a shard keeps the build of the day's first offer.
+    /// Builds do not share the tokens that they have seen. So with tokens on, a shard keeps the build of the day's first offer that
+    /// phones may have accepted.
     pub fn build_for(&self, catalog: &Catalog, shard: GroupId, day: Day) -> Option<Hash> {
         let first =
-            catalog.first_token_offer(day).and_then(|it| it.keys().iter().find(|key| key.group == shard));
+            catalog.offers_during(day.slots()).filter(|offer| offer.needs_token()).find_map(|offer| {
+                let build = offer.keys().iter().find(|key| key.group == shard)?.build();
+                endorsing::had_quorum(catalog, &self.endorsers, offer, build).then_some(build)
+            });
         let last_offered = || {
             let offers = catalog.offers_during(Slots { start: Slot(0), ..day.slots() }).rev();
-            let mut keys =
-                offers.flat_map(|offer| offer.keys()).filter(|key| self.is_shard(key.group)).peekable();
-            // An offer by hand may name a build that no node runs. One endorser's word will do, since the quorum may have risen.
-            let any = Endorsers { quorum: 1, ..self.endorsers.clone() };
-            let is_endorsed =
-                |build, day| any.require(Subject::Build(build), day, catalog.endorsements().values()).is_ok();
-            let last = keys.peek().copied();
-            keys.find(|key| is_endorsed(key.build(), key.slots.start.day())).or(last).map(|key| key.build())
+            let mut keys = offers.flat_map(|offer| offer.keys()).filter(|key| self.is_shard(key.group));
+            // An offer by hand may name any build. If the endorsers have changed since an offer, they may vouch only for later days.
+            let is_endorsed = |build, day| {
+                self.endorsers.require(Subject::Build(build), day, catalog.endorsements().values()).is_ok()
+            };
+            keys.find(|key| [key.slots.start.day(), day].into_iter().any(|day| is_endorsed(key.build(), day)))
         };
-        first.map(|key| key.build()).or(self.build).or_else(last_offered)
+        first.or(self.build).or_else(|| last_offered().map(|key| key.build()))
     }
 
     /// Every node that has not been declared lost, with its number.

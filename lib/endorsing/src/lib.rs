@@ -12,6 +12,6 @@ mod signer;
 pub use choice::{choose, to_show_peers};
 pub use compilers::compilers_of;
 pub use expiry::{WARN_BELOW_DAYS, days_endorsed, first_to_expire};
-pub use named::NamedSigners;
+pub use named::{NamedSigners, USUAL_QUORUM, had_quorum};
 pub use release::{CheckedRelease, QuotedRelease, ReleaseError, require_endorsed_for};
 pub use signer::{RENEW_AFTER_DAYS, Signer, policy_of};

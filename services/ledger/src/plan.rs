@@ -12,7 +12,7 @@ use std::{
 
 use admission::Refusal;
 use configuration::Configuration;
-use endorsing::{RENEW_AFTER_DAYS, Signer};
+use endorsing::{RENEW_AFTER_DAYS, Signer, USUAL_QUORUM, had_quorum};
 use protocol::{
     Catalog, CheckedKey, Closing, Day, Endorsers, Entry, GroupId, Hash, IssuerKey, Key, Offer, OfferedKey,
     PublicKey, Slot, Slots, Subject, Weight, service::KeyRequest,
@@ -26,8 +26,6 @@ pub use self::lineup::{Lineup, retired_on_offer, settled_lineup, slots_ahead};
 const MODELS_OFFERED: usize = 8;
 /// Keeps a renewal short enough for a chip to show it in a handshake.
 const SUBJECTS_PER_RENEWAL: usize = 512;
-/// An app may heed so few endorsers for a while, whatever the quorum was before and is now.
-const USUAL_QUORUM: usize = 2;
 
 /// The key that each group last gave for each day. Their quotes have been checked.
 pub(crate) type Answers = BTreeMap<(Day, GroupId), Key>;
@@ -286,17 +284,10 @@ impl<'a> DayPlanner<'a> {
             jobs.filter(|job| job.slots.overlaps(day) && !admission::is_retired(job, retired)).collect();
         let releases = jobs.iter().flat_map(|job| job.schedule_during(day)).map(|release| release.slots);
         let reach = releases.fold(day, |a, b| Slots { start: a.start.min(b.start), end: a.end.max(b.end) });
-        // Phones count only the endorsements that an offer names. With too few they sent nothing to a build, and would refuse
-        // every key that named it as a reader. Today's endorsers are no guide to this, since phones may have heeded others.
-        let fewest = endorsers.quorum.min(catalog.trust().chip_endorsers.quorum).clamp(1, USUAL_QUORUM);
+        // Phones that sent nothing to a build would refuse every key that named it as a reader.
         let readers = catalog.offers_during(reach).flat_map(|offer| {
-            let had_quorum = move |build: &Hash| {
-                let named = offer.offer().endorsements.iter().map(|id| &catalog.endorsements()[id]);
-                let covering =
-                    named.filter(|it| it.covers(Subject::Build(*build), offer.slots().start.day()));
-                covering.map(|it| it.endorser).collect::<BTreeSet<_>>().len() >= fewest
-            };
-            offer.keys().iter().map(|key| key.build()).filter(had_quorum)
+            let builds = offer.keys().iter().map(|key| key.build());
+            builds.filter(|build| had_quorum(catalog, endorsers, offer, *build))
         });
         // A reader that lacks its quorum stops all offers, so it is named only while some release may need it.
         let is_endorsed = |build| {
