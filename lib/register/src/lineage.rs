@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Call, Keeper, MAX_SEATS, Outcome, ProcessId, Request, Status};
+use crate::{Answer, Call, Keeper, MAX_SEATS, Outcome, ProcessId, Request, Seats, Status};
 
 /// How many of the keepers' starts are remembered.
 pub(crate) const MAX_DESCENTS: usize = 64;
@@ -35,17 +35,19 @@ pub struct Ancestry {
 }
 
 impl Lineage {
-    /// Each process that descends from those that are `known`, by way of `needed` sources in other seats, and those themselves.
-    pub(crate) fn descendants<'a>(
+    /// Each process that descends from those that are `known`, by way of enough sources in other seats to meet every quorum, and
+    /// those themselves.
+    pub fn descendants<'a>(
         lineages: impl Iterator<Item = &'a Self>,
         mut known: Vec<(usize, ProcessId)>,
-        needed: usize,
+        seats: Seats,
     ) -> Vec<(usize, ProcessId)> {
         let mut others = Vec::from_iter(lineages.flat_map(|lineage| &lineage.0));
         loop {
             let is_vouched_for = |it: &&Descent| {
                 let sources = (0..MAX_SEATS).filter_map(|seat| Some((seat, it.sources[seat]?)));
-                sources.filter(|source| source.0 != it.seat && known.contains(source)).count() >= needed
+                sources.filter(|source| source.0 != it.seat && known.contains(source)).count()
+                    >= seats.meeting_every_quorum()
             };
             let Some(place) = others.iter().position(is_vouched_for) else { return known };
             let Descent { seat, process, .. } = *others.swap_remove(place);

@@ -111,6 +111,11 @@ impl Seats {
         self.count() / 2 + 1
     }
 
+    /// The fewest of which one is in each quorum.
+    pub(crate) fn meeting_every_quorum(self) -> usize {
+        self.count() - self.quorum() + 1
+    }
+
     /// Whether one restore from a backup can strike both seats.
     pub fn share_a_site(self, a: usize, b: usize) -> bool {
         a == b || self == Self::Six && a / 2 == b / 2

@@ -72,11 +72,11 @@ impl Succession {
 
     /// One that has been cleared since the last call.
     pub fn next_successor(&mut self) -> Option<Successor> {
-        let are_read = self.round.has_answered.iter().filter(|it| **it).count() >= self.vouchers_needed();
+        let are_read =
+            self.round.has_answered.iter().filter(|it| **it).count() >= self.seats.meeting_every_quorum();
         let counted = (0..MAX_SEATS).filter_map(|seat| Some((seat, self.counted[seat]?)));
         let known = self.retired.iter().copied().chain(counted).collect();
-        let descendants =
-            Lineage::descendants(self.round.lineages.iter().flatten(), known, self.vouchers_needed());
+        let descendants = Lineage::descendants(self.round.lineages.iter().flatten(), known, self.seats);
         let mut candidates = (0..MAX_SEATS).filter_map(|seat| Some((seat, self.candidates[seat]?)));
         let (seat, process) = candidates.find(|it| are_read || descendants.contains(it))?;
         self.candidates[seat] = None;
@@ -98,7 +98,7 @@ impl Succession {
     /// Whether they are too few to clear any other, and the keepers' lineages have not made up for that.
     pub fn has_failed(&self) -> bool {
         let Round { asking, lineages, .. } = &self.round;
-        self.count_running() < self.vouchers_needed()
+        self.count_running() < self.seats.meeting_every_quorum()
             && lineages.iter().flatten().count() >= self.seats.quorum()
             && (0..self.seats.count()).all(|seat| lineages[seat].is_some() || asking[seat].has_failed)
     }
@@ -121,10 +121,6 @@ impl Succession {
 
     fn count_running(&self) -> usize {
         (0..MAX_SEATS).filter_map(|seat| self.running(seat)).count()
-    }
-
-    fn vouchers_needed(&self) -> usize {
-        self.seats.count() - self.seats.quorum() + 1
     }
 }
 

@@ -21,8 +21,8 @@ pub struct Call {
     pub request: Request,
     /// The same was asked before, so pause before sending it.
     pub is_retry: bool,
-    /// It logs a seal that rests on disks alone, since the writer and most keepers' processes have ended. All of those disks may
-    /// be old copies, so the segment's slots must first be logged as unverified.
+    /// It logs a seal that rests on disks alone, since the writer has ended, and most keepers' processes have with no descendants. All
+    /// of those disks may be old copies, so the segment's slots must first be logged as unverified.
     pub is_unverified: bool,
     pub(crate) from: Part,
 }

@@ -1,14 +1,17 @@
 //! Ending a segment at or beyond every batch that was ever acknowledged.
 //!
 //! It fences the keepers, and takes their highest vote. A named process that answers remembers its votes whatever has
-//! become of its disk. So the stores matter only if a whole quorum of the named processes has ended or did not answer.
+//! become of its disk, and so does its descendant. So the stores matter only if a whole quorum of the seats is [`unheard`].
 //! Then it lists **every** named store, since any one may be the only good one, and follows their chain beyond the vote.
+
+mod unheard;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use register::{Answer, Ballot, Caller, Found, Keys, Machine as _, Outcome, Stamp, TakeOver, Vote};
+use register::{Answer, Ballot, Caller, Found, Keys, Machine as _, Stamp, TakeOver, Vote};
 
+use self::unheard::Unheard;
 use crate::{
     Batch, BatchError, BatchName, Call, Listing, Machine, NodeId, Open, Purpose, Record, Reply, Request,
     Segment,
@@ -24,10 +27,10 @@ pub struct Sealer {
     committed: Option<Vote>,
     began_at: Option<Vote>,
     stage: Stage,
-    /// The best so far. Enough stores have synced all of its chain.
+    /// The best so far, which only rises: a late answer may show more than the batch in hand. Enough stores have synced its chain.
     tip: Option<Vote>,
-    /// While the stores are needed: the seats whose named processes have not answered the fence.
-    unheard: Vec<(usize, Attempt)>,
+    /// While the stores are needed.
+    unheard: Unheard,
     /// The named stores that are not excused, and what each has listed since the fence.
     stores: BTreeMap<NodeId, Option<Listing>>,
     /// From this ballot up, the stores have no unbroken chain.
@@ -44,6 +47,8 @@ enum Stage {
     Copying(Copies),
     /// With the stores whose next answers do not count.
     Confirming(Copies, BTreeSet<NodeId>),
+    /// The stores have nothing more to show, but a keeper may yet vouch for the seal.
+    AwaitingKeepers,
     Logging(Attempt),
 }
 
@@ -57,7 +62,7 @@ impl Sealer {
         Self {
             open,
             keys,
-            unheard: Vec::new(),
+            unheard: Unheard::default(),
             committed,
             began_at: None,
             stage: Stage::Fencing(fence.into()),
@@ -79,7 +84,7 @@ impl Sealer {
             return;
         }
         match &mut self.stage {
-            Stage::Fencing(_) | Stage::Logging(_) => {}
+            Stage::Fencing(_) | Stage::AwaitingKeepers | Stage::Logging(_) => {}
             Stage::Listing(_) | Stage::Fetching(..) => self.plan(),
             Stage::Copying(copies) | Stage::Confirming(copies, _) => {
                 copies.excuse(store);
@@ -94,41 +99,30 @@ impl Sealer {
             Stage::Listing(_) => self.stores[store].is_none(),
             Stage::Fetching(_, attempts) => attempts.iter().any(|it| it.0 == *store),
             Stage::Copying(copies) | Stage::Confirming(copies, _) => copies.holders().all(|it| it != *store),
-            Stage::Fencing(_) | Stage::Logging(_) => false,
+            Stage::Fencing(_) | Stage::AwaitingKeepers | Stage::Logging(_) => false,
         };
         self.stores.keys().copied().filter(is_awaited)
     }
 
     fn on_fenced(&mut self, found: &Found) {
-        let is_unheard =
-            |seat: &usize| self.open.keepers[*seat].is_some_and(|it| Some(it) != found.answered[*seat]);
-        self.unheard =
-            (0..self.open.keepers.len()).filter(is_unheard).map(|seat| (seat, Attempt::Due)).collect();
+        self.unheard = Unheard::after(found, &self.open);
         self.tip = found.vote;
         if !self.finish_if_keepers_suffice() {
             self.plan();
         }
     }
 
-    /// A named process that was only slow can still spare us the wait for a store that is gone.
-    fn on_late_promise(&mut self, seat: usize, answer: Option<Answer>) {
-        match answer {
-            Some(Answer { stamp, .. }) if Some(stamp.process) != self.open.keepers[seat] => {
-                end_attempt(&mut self.unheard, seat, true);
-            }
-            Some(Answer { outcome: Outcome::Holds(state), .. })
-                if self.keys.check_state(self.open.segment.register(), &state) =>
-            {
-                self.unheard.retain(|it| it.0 != seat);
-                self.tip = self.tip.max(state.voted());
-                self.finish_if_keepers_suffice();
-            }
-            _ => end_attempt(&mut self.unheard, seat, false),
+    /// A process that was only slow, or a descendant, can still spare us the wait for a store that is gone.
+    fn on_late_answer(&mut self, seat: usize, answer: Option<Answer>) {
+        self.tip = self.tip.max(self.unheard.on_answer(&self.open, &self.keys, seat, answer));
+        let is_last = self.stage == Stage::AwaitingKeepers && !self.unheard.is_any_awaited();
+        if !self.finish_if_keepers_suffice() && is_last {
+            self.finish();
         }
     }
 
     fn finish_if_keepers_suffice(&mut self) -> bool {
-        let suffice = self.unheard.len() < self.open.seats().quorum();
+        let suffice = self.unheard.count() < self.open.seats().quorum();
         if suffice {
             self.tip = self.tip.or(Some(self.open.first_tip()));
             self.finish();
@@ -144,6 +138,8 @@ impl Sealer {
         } else if let Some((ballot, index)) = self.next_to_fetch() {
             let name = BatchName { segment: self.open.segment, ballot, index };
             self.stage = Stage::Fetching(name, self.holders(ballot, index).map(due).collect());
+        } else if self.unheard.is_any_awaited() {
+            self.stage = Stage::AwaitingKeepers;
         } else {
             self.finish();
         }
@@ -189,7 +185,7 @@ impl Sealer {
         if copies.holders().count() < self.copies_needed() {
             self.stage = Stage::Copying(copies);
         } else {
-            self.tip = Some(copies.tip);
+            self.tip = self.tip.max(Some(copies.tip));
             self.plan();
         }
     }
@@ -204,7 +200,7 @@ impl Sealer {
                 self.stage = Stage::Confirming(copies.clone(), late);
             }
             Stage::Confirming(copies, _) if copies.holders().count() >= needed => {
-                self.tip = Some(copies.tip);
+                self.tip = self.tip.max(Some(copies.tip));
                 self.plan();
             }
             _ => {}
@@ -216,9 +212,9 @@ impl Sealer {
         self.is_unverified = self.tip.is_some()
             && self.committed.is_none()
             && self.began_at.is_none_or(|began_at| self.tip < Some(began_at))
-            && self.unheard.len() >= self.open.seats().quorum();
+            && self.unheard.count() >= self.open.seats().quorum();
         self.stores.clear();
-        self.unheard.clear();
+        self.unheard = Unheard::default();
         self.stage = Stage::Logging(Attempt::Due);
     }
 
@@ -244,15 +240,15 @@ impl Machine for Sealer {
                 Stage::Fetching(name, attempts) => next_due(attempts)
                     .map(|(store, is_retry)| from.call(Request::Get(store, *name), is_retry)),
                 Stage::Copying(copies) | Stage::Confirming(copies, _) => copies.next_call(from, |_| true),
+                Stage::AwaitingKeepers => None,
                 Stage::Logging(attempt) => attempt
                     .send()
                     .map(|is_retry| from.call(Request::Log(Record::Seal(segment, self.tip)), is_retry))
                     .map(|call| Call { is_unverified: self.is_unverified, ..call }),
             };
         call.or_else(|| {
-            let ((seat, is_retry), name) = (next_due(&mut self.unheard)?, segment.register());
-            let fence = register::Request::Promise(name, self.keys.sign_ballot(name, Ballot::FENCE));
-            Some(from.call(Request::Ask(seat, fence.into()), is_retry))
+            let (seat, request, is_retry) = self.unheard.next_request(&self.open, &self.keys)?;
+            Some(from.call(Request::Ask(seat, request.into()), is_retry))
         })
     }
 
@@ -264,8 +260,8 @@ impl Machine for Sealer {
                     self.on_fenced(&found);
                 }
             }
-            (Request::Ask(seat, _), _, reply) if !self.unheard.is_empty() => {
-                self.on_late_promise(seat, reply.and_then(Reply::of_keeper));
+            (Request::Ask(seat, _), _, reply) if self.unheard.count() > 0 => {
+                self.on_late_answer(seat, reply.and_then(Reply::of_keeper));
             }
             (Request::List(store, _), Stage::Listing(_), Some(Reply::Listed(listing))) => {
                 self.stores.entry(store).and_modify(|listed| *listed = Some(listing));

@@ -72,6 +72,20 @@ pub fn calls(machine: &mut impl Machine) -> Vec<Call> {
     iter::from_fn(|| machine.next_call()).collect()
 }
 
+/// The same, but a sealer's first call to each unheard keeper that is not `reached` times out at once. Its retry is given in its place.
+pub fn calls_or_timeouts(machine: &mut impl Machine, is_reached: impl Fn(Server) -> bool) -> Vec<Call> {
+    let mut made = Vec::new();
+    while let Some(call) = machine.next_call() {
+        match call.request {
+            Request::Ask(seat, _) if !call.is_retry && !is_reached(Server::Keeper(seat)) => {
+                machine.on_reply(call, None)
+            }
+            _ => made.push(call),
+        }
+    }
+    made
+}
+
 pub fn placement(node: usize, stores: usize) -> Placement {
     Placement {
         node: NodeId(node as u32),

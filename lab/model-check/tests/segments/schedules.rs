@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use register::{Ancestry, Answer, Keeper, Machine as _, Seats, Status, Stored};
 use segment::{
     BatchName, Call, Contents, Fate, Machine, NodeId, ProcessId, Purpose, Record, Reply, Request, Round,
-    Seal, Segments, Timing, Vote, Writer,
+    Seal, SegmentId, Segments, Timing, Vote, Writer,
 };
 
 use crate::parts::*;
@@ -33,10 +33,10 @@ fn random_faults_lose_no_acknowledged_batch_and_all_recovers() {
     play(0..120);
 }
 
-/// Each leaves a sealer more batches to copy than it can in a silence.
+/// Each leaves a sealer more batches to copy than it can in a silence. `make model-check` prints such seeds, which change with the calls.
 #[test]
 fn a_sealer_with_many_batches_to_copy_never_pauses_and_finishes() {
-    for seed in [4202, 5981] {
+    for seed in [2643, 5580] {
         assert!(World::play(seed).counts.contains_key("ticks of long copying"), "seed {seed} is too easy");
     }
 }
@@ -53,10 +53,22 @@ fn play(seeds: Range<u64>) {
     let mut totals = BTreeMap::new();
     for seed in seeds.clone() {
         let world = World::play(seed);
+        if world.counts.contains_key("ticks of long copying") {
+            println!("seed {seed} has long copying");
+        }
         world.counts.iter().for_each(|(what, count)| *totals.entry(*what).or_insert(0) += count);
     }
     println!("seeds {seeds:?}: {totals:?}");
-    for what in ["saved", "unknown", "taken over", "copied", "lost", "excused"] {
+    for what in [
+        "saved",
+        "unknown",
+        "taken over",
+        "copied",
+        "lost",
+        "excused",
+        "unverified",
+        "vouched for by descendants",
+    ] {
         assert!(totals.contains_key(what), "nothing was {what}");
     }
 }
@@ -85,6 +97,8 @@ struct Process {
     /// The slot of each batch that has no fate yet.
     appended: BTreeMap<BatchName, Slot>,
     last_saved: Time,
+    /// The segments that it has opened, or tried to take over.
+    written: BTreeSet<SegmentId>,
 }
 
 struct World {
@@ -115,6 +129,8 @@ struct World {
     /// Those that reached the ledger before their segment's first slot was finished.
     marks: Vec<Vote>,
     finished: Vec<Contents>,
+    /// The seals that were not called unverified, though their sealers had not written the segments. Only keepers can vouch for those.
+    vouched_for: BTreeSet<(SegmentId, Vote)>,
     /// When a sealer last gave a store a batch that it lacked.
     last_copied: Time,
     counts: BTreeMap<&'static str, u64>,
@@ -160,6 +176,7 @@ impl World {
             saved: BTreeMap::new(),
             marks: Vec::new(),
             finished: Vec::new(),
+            vouched_for: BTreeSet::new(),
             last_copied: 0,
             counts: BTreeMap::new(),
         };
@@ -246,6 +263,14 @@ impl World {
                 counted.insert((batch.name(), slot));
             }
         }
+        for (segment, tip) in &self.vouched_for {
+            let chain = BTreeSet::from_iter(self.library.chain(Some(*tip)).map(|batch| batch.name()));
+            let lacking = self.saved.keys().find(|name| name.segment == *segment && !chain.contains(name));
+            assert_eq!(
+                lacking, None,
+                "seed {seed}: keepers vouched for a short seal, whatever was forgotten"
+            );
+        }
         let marked = self.marks.iter().flat_map(|tip| self.library.chain(Some(*tip)));
         let marked = BTreeSet::from_iter(marked.map(|batch| batch.name()));
         for (name, slot) in &self.saved {
@@ -321,7 +346,14 @@ impl World {
             [PATIENCE, SILENCE, 1000, self.now].map(Duration::from_millis);
         let timing = Timing { patience, silence, mark_every };
         let writer = Writer::start(placement(node, self.stores.len()), id, KEYS.clone(), timing, &view, now);
-        let process = Process { node, writer, view: (seen, view), appended: BTreeMap::new(), last_saved: 0 };
+        let process = Process {
+            node,
+            writer,
+            view: (seen, view),
+            appended: BTreeMap::new(),
+            last_saved: 0,
+            written: BTreeSet::new(),
+        };
         self.processes.insert(id, process);
     }
 
@@ -417,12 +449,34 @@ impl World {
         }
         for call in calls(&mut process.writer) {
             self.library.note(&call.request);
+            self.note_seals(id, &call);
             if self.random.random_bool(self.loss / 2.0) {
                 let delay = self.random.random_range(0..2 * SILENCE);
                 self.schedule(delay, Event::Request(id, call.clone(), true));
             }
             let delay = self.delay(call.is_retry);
             self.schedule(delay, Event::Request(id, call, false));
+        }
+    }
+
+    fn note_seals(&mut self, id: ProcessId, call: &Call) {
+        let written = &mut self.processes.get_mut(&id).unwrap().written;
+        match &call.request {
+            Request::Log(Record::Open(open)) => _ = written.insert(open.segment),
+            Request::Keeper(call) if matches!(call.request, register::Request::Read(_)) => {
+                let is_read =
+                    |segment: &SegmentId| call.request == register::Request::Read(segment.register());
+                written.extend(self.ledger.iter().map(|it| it.id()).filter(is_read));
+            }
+            Request::Log(Record::Seal(..)) if call.is_unverified => self.count("unverified"),
+            Request::Log(Record::Seal(segment, Some(tip))) if !written.contains(segment) => {
+                let named = self.ledger.get(*segment).unwrap().open().keepers.iter().flatten();
+                let have_ended = named.filter(|it| !self.keeper_processes.contains(it)).count() >= 3;
+                if self.vouched_for.insert((*segment, *tip)) && have_ended {
+                    self.count("vouched for by descendants");
+                }
+            }
+            _ => {}
         }
     }
 

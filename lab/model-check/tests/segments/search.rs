@@ -415,7 +415,8 @@ impl Search {
                 uploads.retain(|number| appender.append(upload(Slot(0), *number)).is_err());
                 calls(&mut **appender)
             }
-            Role::Sealer(sealer, _) => calls(&mut **sealer),
+            // So it may go on without any unheard keeper, whose answer may still come.
+            Role::Sealer(sealer, _) => calls_or_timeouts(&mut **sealer, |_| false),
             Role::Sealed(..) => Vec::new(),
         };
         for call in new {
@@ -440,6 +441,7 @@ impl Search {
             {
                 false
             }
+            (_, Request::Ask(_, request)) => **request != register::Request::Lineage,
             (Role::Writer(appender, _), Request::Keeper(call)) if appender.is_ready() => {
                 matches!(call.request, register::Request::Vote(..))
             }

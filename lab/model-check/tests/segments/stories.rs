@@ -152,6 +152,72 @@ fn nd70_a_slow_sealer_cannot_use_the_promises_of_keepers_that_have_since_restart
     assert_eq!(sealer.seal(), writer.machine.committed());
 }
 
+#[test]
+fn keepers_that_restart_in_turn_vouch_for_a_seal_with_no_store() {
+    for restarts in 1..10 {
+        let (mut stage, committed) = Stage::with_a_committed_batch();
+        stage.wipe_in_turn((0..4).cycle().take(restarts));
+        let mut sealer = stage.sealer();
+        stage.run(&mut sealer, &KEEPERS[..3]);
+        assert_eq!((sealer.seal(), sealer.is_unverified()), (committed, false));
+    }
+}
+
+#[test]
+fn a_sealer_whose_stores_answer_first_waits_for_the_keepers_lineages() {
+    let (mut stage, committed) = Stage::with_a_committed_batch();
+    stage.wipe_in_turn(0..4);
+    let (mut sealer, mut held) = (stage.sealer(), Vec::new());
+    sealer.calls.extend(calls(&mut sealer.machine));
+    while held.is_empty() || !sealer.calls.is_empty() {
+        stage.deliver(&mut sealer, 0);
+        sealer.calls.extend(calls(&mut sealer.machine));
+        held.extend(sealer.calls.extract_if(.., |call| matches!(call.request, Request::Ask(..))));
+    }
+    sealer.calls = held;
+    stage.run(&mut sealer, KEEPERS);
+    assert_eq!((sealer.seal(), sealer.is_unverified()), (committed, false));
+}
+
+#[test]
+fn keepers_that_were_restored_together_vouch_for_no_seal_and_nor_do_their_descendants() {
+    let backup = Stage::with_batches(0).0.opened.keepers[0].stored().clone();
+    let (mut stage, _) = Stage::with_a_committed_batch();
+    stage.wipe(&[S(0), S(1)]);
+    (0..3).for_each(|seat| stage.start_keeper(seat, backup.clone()));
+    // Each has the one process that is left, and that never saw the vote, among its sources.
+    [(0, 1), (1, 0), (2, 1)].into_iter().for_each(|(seat, other)| stage.catch_up(seat, [other, 3]));
+    stage.wipe_in_turn(0..3);
+    let mut sealer = stage.sealer();
+    stage.run(&mut sealer, ALL);
+    assert_eq!((length(sealer.seal()), sealer.is_unverified()), (Some(1), true));
+}
+
+/// A keeper serves a register as soon as it has any two peers' copies of it, which may be before it has all its sources'.
+#[test]
+fn a_descendants_answer_counts_only_if_it_was_asked_for_once_its_lineage_was_known() {
+    let (mut stage, committed) = Stage::with_a_committed_batch();
+    let (named, mut sealer) = (stage.opened.keepers.clone(), stage.sealer());
+    stage.wipe(&[K(0), K(1)]);
+    let is_a_promise = |call: &Call| match &call.request {
+        Request::Ask(_, request) => **request != register::Request::Lineage,
+        request => matches!(request, Request::Keeper(_)),
+    };
+    sealer.calls.extend(calls(&mut sealer.machine));
+    while let Some(place) =
+        sealer.calls.iter().position(|it| is_a_promise(it) && server_of(&it.request) != K(2))
+    {
+        stage.deliver(&mut sealer, place);
+        sealer.calls.extend(calls(&mut sealer.machine));
+    }
+    // The same process ends its catching up.
+    stage.opened.keepers[0] = named[0].clone();
+    stage.start_keeper(0, Stored::default());
+    stage.catch_up(0, [2, 3]);
+    stage.run(&mut sealer, &[K(0)]);
+    assert_eq!((sealer.seal(), sealer.is_unverified()), (committed, false));
+}
+
 fn is_a_read(call: &Call) -> bool {
     matches!(&call.request, Request::Keeper(call) if matches!(call.request, register::Request::ReadAnew(..)))
 }
@@ -472,19 +538,23 @@ impl Stage {
     /// Delivers a machine's calls to the servers that are `reached`, in order, until it has no more for them.
     fn run(&mut self, driven: &mut Driven<impl Machine>, reached: &[Server]) {
         for _ in 0..1000 {
-            driven.calls.extend(calls(&mut driven.machine));
+            driven.calls.extend(calls_or_timeouts(&mut driven.machine, |it| reached.contains(&it)));
             let next = driven.calls.iter().position(|call| reached.contains(&server_of(&call.request)));
-            let Some(call) = next.map(|place| driven.calls.remove(place)) else { return };
-            let reply = match server_of(&call.request) {
-                S(store) => self.opened.stores[store].serve(&call.request),
-                K(seat) => {
-                    ask_descendant(&mut self.opened.keepers[seat], &self.ancestries[seat], &call.request)
-                }
-                Server::Ledger => panic!("a story logs by hand"),
-            };
-            driven.machine.on_reply(call, Some(reply));
+            let Some(place) = next else { return };
+            self.deliver(driven, place);
         }
         panic!("it calls for ever");
+    }
+
+    /// Delivers the call that is in this `place` among those that wait, and brings its reply.
+    fn deliver(&mut self, driven: &mut Driven<impl Machine>, place: usize) {
+        let call = driven.calls.remove(place);
+        let reply = match server_of(&call.request) {
+            S(store) => self.opened.stores[store].serve(&call.request),
+            K(seat) => ask_descendant(&mut self.opened.keepers[seat], &self.ancestries[seat], &call.request),
+            Server::Ledger => panic!("a story logs by hand"),
+        };
+        driven.machine.on_reply(call, Some(reply));
     }
 
     fn wipe(&mut self, servers: &[Server]) {
@@ -557,5 +627,9 @@ impl Driven<Sealer> {
             _ => None,
         });
         seal.expect("it has chosen a seal")
+    }
+
+    fn is_unverified(&self) -> bool {
+        self.calls.iter().any(|call| call.is_unverified)
     }
 }
