@@ -18,14 +18,17 @@ mod routes;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use anyhow::Context;
 use bytes::Bytes;
 use platform::DataFolder;
 use protocol::Hash;
-use segment::{BatchName, Listing, MAX_BATCH_BYTES, Purpose, SegmentId};
+use segment::{Ballot, BatchName, Listing, MAX_BATCH_BYTES, Purpose, SegmentId};
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use crate::{blobs::Blobs, files::Folder, log::Log, queue::Queue};
@@ -57,6 +60,7 @@ struct Inner {
     readers: Arc<Semaphore>,
     /// Apart, so that a disk whose syncs hang can still be copied.
     changers: Arc<Semaphore>,
+    is_hung: AtomicBool,
 }
 
 impl Store {
@@ -78,14 +82,23 @@ impl Store {
                 room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)),
                 readers: Arc::new(Semaphore::new(MAX_THREADS)),
                 changers: Arc::new(Semaphore::new(MAX_THREADS)),
+                is_hung: AtomicBool::new(false),
             })))
         };
         open().with_context(|| format!("cannot open the store in {}", folder.path().display()))
     }
 
+    /// While its disk is known to hang, it refuses writers' probes. Those need no sync, and so would hide that from an idle writer.
+    pub fn set_hung(&self, is_hung: bool) {
+        self.0.is_hung.store(is_hung, Relaxed);
+    }
+
     /// Stores a batch. The puts that are waiting for one segment share a sync.
     pub async fn put_batch(&self, name: BatchName, bytes: Bytes, purpose: Purpose) -> Result<(), Error> {
         Error::demand_at_most(MAX_BATCH_BYTES, &bytes)?;
+        if name.ballot == Ballot::FENCE && self.0.is_hung.load(Relaxed) {
+            return Err(Error::Failed("its syncs hang".into()));
+        }
         let size = record::size_on_disk(bytes.len()) as u32;
         let room = self.0.room.clone().try_acquire_many_owned(size).map_err(|_| Error::Busy)?;
         let Inner { batches, segments, reserve_bytes, .. } = &*self.0;

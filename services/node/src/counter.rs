@@ -22,6 +22,7 @@ mod release;
 mod repair;
 mod report;
 mod retention;
+mod second_uploads;
 mod stores;
 #[cfg(test)]
 mod tests;
@@ -48,6 +49,7 @@ use self::{
     agenda::Agenda,
     cache::Cache,
     files::{Root, RootName},
+    second_uploads::SecondUploads,
     turns::Turns,
 };
 pub(crate) use self::{
@@ -88,6 +90,7 @@ pub(crate) struct Counter {
     is_refilled: AtomicBool,
     refill_failure: Mutex<Option<String>>,
     copies: AtomicU64,
+    second_uploads: SecondUploads,
     free_bytes: AtomicU64,
 }
 
@@ -111,6 +114,7 @@ impl Default for Counter {
             is_refilled: AtomicBool::default(),
             refill_failure: Mutex::default(),
             copies: AtomicU64::default(),
+            second_uploads: SecondUploads::default(),
             free_bytes: AtomicU64::new(u64::MAX),
         }
     }
@@ -151,6 +155,7 @@ async fn keep_planning(node: &Arc<Node>) {
         let (last, current) = (counter.agenda(), configuration.borrow_and_update().clone());
         let (agenda, planned_at) = {
             let log = log.borrow();
+            counter.second_uploads.settle(&log.catalog);
             (Arc::new(last.next(&log.catalog, &log.segments, &current)), place(&log))
         };
         counter.agenda.send_replace(agenda.clone());

@@ -29,9 +29,11 @@ pub(crate) async fn run(node: Arc<Node>) {
             Ok(outcome) => outcome,
             Err(_) => {
                 node.disk_trouble.send_replace(Some("its disk, which hangs".to_owned()));
+                node.store.set_hung(true);
                 write.await
             }
         };
+        node.store.set_hung(false);
         let failure = outcome.ok().and_then(Result::err);
         node.disk_trouble.send_replace(failure.map(|why| format!("its disk, which fails: {why:#}")));
         sleep(PAUSE).await;

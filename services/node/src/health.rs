@@ -9,9 +9,10 @@ use transport::{Health, Metrics};
 use crate::{Node, counter::awaits_a_seal};
 
 impl Node {
-    /// What keeps it from giving receipts, in words that follow "it waits for".
+    /// What keeps it from giving receipts, in words that follow "it waits for". Keepers come early, since the ledger needs them too.
     fn lacks_for_receipts(&self) -> Option<String> {
         self.lacks_membership()
+            .or_else(|| self.writing.awaited_keepers())
             .or_else(|| self.keys.lacks())
             .or_else(|| self.copies.lacks())
             .or_else(|| self.writing.lacks())
@@ -57,7 +58,7 @@ impl Health for Node {
         metrics.log(position.size(), position.time());
         self.keys.chip.measure(metrics);
         let (is_serving, awaits_keepers) =
-            (self.lacks_for_receipts().is_none(), self.writing.awaits_keepers());
+            (self.lacks_for_receipts().is_none(), self.writing.awaited_keepers().is_some());
         metrics.gauge(
             "serving",
             "1 while it can give receipts, or its triple is drained.",

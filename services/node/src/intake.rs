@@ -158,7 +158,11 @@ async fn take(node: &Arc<Node>, uploads: Batch) -> Result<(Vec<Outcome>, bool), 
 
     let mut outcomes = opened.outcomes;
     // The enclave calls an upload invalid only if it has all that it would need to open a good one.
-    let is_probe = |place: &usize| outcomes[*place] == Outcome::Invalid && probe::is_probe(&uploads[*place]);
+    // No wait helps a lost key's phones, and a drained shard gets no new key, so its probes would hold every shard's slots for a day.
+    let is_probe = |place: &usize| {
+        let is_futile = || node.copies.is_original() && node.keys.is_for_a_lost_key(&uploads[*place]);
+        probe::is_probe(&uploads[*place]) && (outcomes[*place] == Outcome::Invalid || is_futile())
+    };
     let probes = Vec::from_iter((0..uploads.len()).filter(is_probe).map(|place| (place, probe::ANSWER)));
     let can_count = |it: &OpenedSection| it.sealed.is_some() && !node.log.borrow().has_lost(&it.header);
     let (timely, late): (Vec<_>, Vec<_>) = opened.sections.into_iter().partition(can_count);

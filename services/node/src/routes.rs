@@ -31,6 +31,7 @@ pub(crate) fn router(node: &Arc<Node>) -> Router {
         .merge(callers.guard(&[Party::Ledger], for_the_ledger))
         .merge(crate::counter::routes(callers))
         .merge(callers.guard(STORES_CALLERS, crate::copies::routes(node.config.id)))
+        .merge(callers.guard(&[Party::Aggregator], crate::keys::routes_of_builds()))
         .with_state(node.clone())
         .merge(store::routes(node.store.clone(), node.config.id, callers, STORES_CALLERS))
         .merge(health_routes(node.clone(), Some(callers)))

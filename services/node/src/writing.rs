@@ -48,7 +48,7 @@ struct Standing {
     can_commit: bool,
     is_resting: bool,
     awaits_publishing: bool,
-    awaits_keepers: bool,
+    awaited_keepers: Option<String>,
     awaited_stores: Vec<(SegmentId, NodeId)>,
     missed_keepers: Vec<usize>,
     /// Why calls fail, if that keeps it from committing.
@@ -71,9 +71,9 @@ impl Writing {
         self.standing.borrow().can_commit
     }
 
-    /// Whether too few keepers answer for a batch to be saved.
-    pub fn awaits_keepers(&self) -> bool {
-        self.standing.borrow().awaits_keepers
+    /// If too few keepers answer for a batch to be saved: which do not, in words that follow "it waits for".
+    pub fn awaited_keepers(&self) -> Option<String> {
+        self.standing.borrow().awaited_keepers.clone()
     }
 
     /// Adds a batch to this node's segment, and waits for its fate.
@@ -162,8 +162,8 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
     let mut waiting = HashMap::<BatchName, (Answer, Instant, Put)>::new();
     loop {
         let is_due_a_tick = tokio::select! {
-            Some((call, outcome)) = calls.next() => {
-                let reply = troubles.note(&call, outcome);
+            Some(ended) = calls.next() => {
+                let (call, reply) = troubles.note(ended);
                 writer.on_reply(call, reply);
                 false
             }
@@ -218,7 +218,9 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
             can_commit,
             is_resting,
             awaits_publishing: writer.awaits_publishing(),
-            awaits_keepers: !can_commit && !is_resting && troubles.leave_no_quorum_of(node.keepers.seats()),
+            awaited_keepers: (!can_commit && !is_resting)
+                .then(|| troubles.of_keepers(node.keepers.seats(), &node.seats))
+                .flatten(),
             awaited_stores: writer.awaited_stores().filter(|(_, store)| troubles.has(*store)).collect(),
             missed_keepers: troubles.missed_keepers().collect(),
             troubles: if can_commit { String::new() } else { troubles.in_words() },

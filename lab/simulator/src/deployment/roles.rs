@@ -70,6 +70,10 @@ impl Launcher for PretendingChip {
         platform::replace_file(Hash::of(binary).to_string(), &[])
     }
 
+    fn binary(&self, _: Hash) -> Option<Vec<u8>> {
+        None
+    }
+
     fn launch(&self, build: Hash) -> Result<UnixStream> {
         let (hardware, (to_enclave, to_host)) = (self.chip.pretend(build, &self.trust)?, UnixStream::pair()?);
         thread::spawn(move || aggregator::serve(hardware, to_host));

@@ -63,6 +63,10 @@ impl node::Launcher for KeptBuilds {
         platform::replace_file(self.copy_of(Hash::of(binary)), binary)
     }
 
+    fn binary(&self, build: Hash) -> Option<Vec<u8>> {
+        fs::read(self.copy_of(build)).ok()
+    }
+
     fn launch(&self, build: Hash) -> Result<UnixStream> {
         let mut binary = self.copy_of(build);
         if !self.has(build) {

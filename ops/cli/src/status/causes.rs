@@ -162,7 +162,8 @@ impl<'a> Findings<'a> {
                 None => format!("{} does not answer", node.name),
             }
         });
-        Some(format!("no aggregator of group(s) {} is serving: {}", list(shards)?, list(why)?))
+        let what = format!("no aggregator of group(s) {} is serving: {}", list(shards)?, list(why)?);
+        Some(if what.contains("waits for the keepers") { see("TallyTooFewWitnesses", what) } else { what })
     }
 
     fn too_few_ledger_stores(&self) -> Option<String> {

@@ -99,9 +99,9 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
         }
     }
 
-    let (mark, first_uses) = match tally {
+    let (mark, first_uses, distinct) = match tally {
         Some(tally) => tally.finish(keys).await?,
-        None => (repeated_mark(turn, previous, &keys[0]).await?, BTreeMap::new()),
+        None => (repeated_mark(turn, previous, &keys[0]).await?, BTreeMap::new(), 0),
     };
     let close = |key: &PublicKey| -> Vec<Close> {
         let closing = match secrets[key] {
@@ -113,6 +113,10 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     };
     let (uploads, ms) = (first_uses.values().sum::<u64>(), began.elapsed().as_millis());
     tracing::info!(%shard, slot = slot.0, uploads, ms, "counted");
+    // Only a key with uploads is sure to be frozen, under the mark that tells this count from its rivals.
+    if let Some(key) = first_uses.keys().next() {
+        node.counter.second_uploads.note(close(key).remove(0), distinct.saturating_sub(uploads));
+    }
     // Commit point. Crash earlier: another node counts the same uploads, and these files are deleted.
     turn.close(shard, keys.iter().flat_map(close).collect()).await;
     Ok(())
@@ -195,10 +199,11 @@ impl<'a> Tally<'a> {
         Uncountable { shard: self.checkpoint.shard, slot: self.checkpoint.slot, why: why.to_string() }.into()
     }
 
-    /// Returns the checkpoint's mark, and how many uploads each key counted.
-    async fn finish(mut self, keys: &[PublicKey]) -> Result<(Hash, BTreeMap<PublicKey, u64>), Setback> {
+    /// Returns the checkpoint's mark, how many uploads each key counted, and how many different ones there were.
+    async fn finish(mut self, keys: &[PublicKey]) -> Result<(Hash, BTreeMap<PublicKey, u64>, u64), Setback> {
         self.count_waiting().await?;
         let pages = spawn_blocking(move || pages(self.digests)).await?;
-        Ok((self.checkpoint.finish(&self.state, keys, pages).await?, self.first_uses))
+        let distinct = pages.iter().map(|(_, page)| (page.len() / size_of::<Digest>()) as u64).sum();
+        Ok((self.checkpoint.finish(&self.state, keys, pages).await?, self.first_uses, distinct))
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use enclave_host::preparing::{Due, prepare};
 use ledger_client::Visibility;
 use protocol::{Entry, GroupId, Hash, ReleaseEntry, ReleaseStatus, Slots, Subject, chip_id, coordinator};
+use store::FileName;
 
 use super::{
     build_of,
@@ -16,6 +17,7 @@ use super::{
     turns::Turn,
 };
 use crate::{
+    Node,
     keys::{Found, draft_secret, secure},
     node::Setback,
 };
@@ -52,6 +54,9 @@ pub(super) async fn publish(turn: &Turn, shard: GroupId, entry: &ReleaseEntry) -
             return losses::strand(turn, asked, shard, entry).await;
         }
         // The ledger has them, and the secret of our draft has been erased.
+        for draft in own_drafts(node, entry) {
+            node.store.delete_file(draft).await?;
+        }
         return Ok(());
     };
     // So that the task outlasts our draft.
@@ -61,10 +66,19 @@ pub(super) async fn publish(turn: &Turn, shard: GroupId, entry: &ReleaseEntry) -
         node.ledger.put_blob(Visibility::Private, numbers.clone()).await?;
     }
     turn.put(shard, Label::Numbers { end: entry.slots.end }, numbers.clone()).await;
-    node.ledger.put_blob(Visibility::Private, numbers).await?;
+    node.ledger.put_blob(Visibility::Private, numbers.clone()).await?;
     tracing::info!(job = %entry.job.short(), slots = %entry.slots, "released");
     lock(&node.counter.unstored).remove(&entry.numbers);
+    // Our draft is spent only once they are in this store, and they may have gone to another triple. A failure leaves the task.
+    if !own_drafts(node, entry).is_empty() {
+        _ = turn.stores().store(node.config.id)?.put_file(numbers_of(entry), numbers).await;
+    }
     Ok(())
+}
+
+fn own_drafts(node: &Node, entry: &ReleaseEntry) -> Vec<FileName> {
+    let draft = Some(Label::of_draft(entry));
+    node.store.list_files().into_iter().filter(|name| Label::of(name) == draft).collect()
 }
 
 /// `None` if every node lacks them, and their draft or its secret.

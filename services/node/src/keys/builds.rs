@@ -1,24 +1,35 @@
 //! Running an enclave for each build that the log or the configuration calls for.
 //!
 //! No build can unseal another's keys. So after an upgrade the old enclave runs beside the new one, on the same stores, until
-//! no release needs its counts. A node that lacks a build's binary takes it from the ledger, where it was published.
+//! no release needs its counts. A node that lacks a build's binary takes it from the ledger, or else from another node.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     os::unix::net::UnixStream,
     sync::Arc,
+    time::Duration,
 };
 
-use anyhow::{Context as _, Result};
+use anyhow::{Result, bail};
+use axum::{
+    Router,
+    extract::{Path, State},
+    routing::get,
+};
 use configuration::Document;
 use protocol::{Catalog, Day, Hash, Slot, Subject};
 use tokio::{
     task::{JoinSet, spawn_blocking},
     time::sleep,
 };
+use transport::{Bytes, Method, Problem};
 
 use super::{Build, needs::is_finished, upkeep};
 use crate::Node;
+
+/// `GET`, with a measurement after a slash: that build's binary.
+const PATH: &str = "/v1/builds";
+const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A machine's chip, and the binaries that it can run. Its calls may block.
 pub trait Launcher: Send + Sync {
@@ -27,6 +38,9 @@ pub trait Launcher: Send + Sync {
 
     /// Keeps another build's binary here, also through a restart.
     fn keep(&self, binary: &[u8]) -> Result<()>;
+
+    /// A binary that is here, for another node.
+    fn binary(&self, build: Hash) -> Option<Vec<u8>>;
 
     /// Starts an enclave, which ends when its host hangs up. Returns the host's end of its socket.
     fn launch(&self, build: Hash) -> Result<UnixStream>;
@@ -103,9 +117,7 @@ async fn start(node: &Node, document: &Document, build: Hash, day: Day) -> Resul
             day,
             node.log.borrow().catalog.endorsements().values(),
         )?;
-        let binary = node.ledger.build(&build).await?;
-        let binary =
-            binary.context("the ledger lacks its binary; publish it again with `tally build publish`")?;
+        let binary = fetch(node, document, build).await?;
         spawn_blocking(move || launcher.keep(&binary)).await??;
     }
     let (build, _) = Build::start(&node.config, &*keys.launcher, build).await?;
@@ -113,6 +125,31 @@ async fn start(node: &Node, document: &Document, build: Hash, day: Day) -> Resul
     keys.builds.send_modify(|builds| builds.push(build.clone()));
     tracing::info!("it now runs build {}", build.measurement.short());
     Ok(build)
+}
+
+/// The ledger may have lost a binary with its disks, while the other nodes still run it.
+async fn fetch(node: &Node, document: &Document, build: Hash) -> Result<Bytes> {
+    if let Some(binary) = node.ledger.build(&build).await? {
+        return Ok(binary);
+    }
+    let (client, path) =
+        (node.client.clone().with_response_limit(store::MAX_BLOB_BYTES), format!("{PATH}/{build}"));
+    for host in Vec::from_iter(document.nodes().map(|(_, other)| node.config.dialled(&other.host))) {
+        let answer = client.call(Method::GET, host, &path, Bytes::new(), FETCH_TIMEOUT).await;
+        if let Some(answer) = answer.ok().filter(|answer| Hash::of(&answer.body) == build) {
+            return Ok(answer.body);
+        }
+    }
+    bail!("the ledger lacks its binary, and no node gives it; publish it again with `tally build publish`")
+}
+
+/// What other nodes may ask.
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    let binary = async |State(node): State<Arc<Node>>, Path(build): Path<Hash>| {
+        let binary = spawn_blocking(move || node.keys.launcher.binary(build)).await;
+        binary.ok().flatten().ok_or_else(|| Problem::not_found("absent", "this node lacks that build"))
+    };
+    Router::new().route(&format!("{PATH}/{{build}}"), get(binary))
 }
 
 /// Stops each enclave that is not `wanted`, once it has erased its last secret.

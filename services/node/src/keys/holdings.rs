@@ -21,6 +21,8 @@ pub(super) struct Holdings {
     pub triple: Vec<NodeId>,
     /// What no node gave when all were last asked. One that was silent may still have it.
     pub sought_in_vain: Vec<KeyName>,
+    /// Whether none was silent then.
+    pub have_all_answered: bool,
     /// Why a peer's keys could not be had, at the last attempt.
     pub obstacle: Option<String>,
 }
@@ -50,6 +52,13 @@ impl Holdings {
     /// What the log needs, and our enclave lacks.
     pub fn missing(&self) -> impl Iterator<Item = KeyName> {
         self.needs.names.iter().copied().filter(|name| !name.is_settled_in(&self.held))
+    }
+
+    /// Whether every node has said that it lacks this upload key.
+    pub fn is_gone(&self, key: &PublicKey) -> bool {
+        let is_its = |name: &&KeyName| matches!(name, KeyName::Upload(public, _) if public == key);
+        let is_on_no_disk = |name: &KeyName| !self.synced.values().any(|disk| name.is_settled_in(disk));
+        self.have_all_answered && self.sought_in_vain.iter().find(is_its).is_some_and(is_on_no_disk)
     }
 
     /// Whether our enclave's time is too old for some of its keys.
@@ -123,6 +132,17 @@ mod tests {
             holdings.synced.insert(NodeId(node), disk.clone());
             assert_eq!(holdings.may_open(&KEY), may_open, "after node {node}");
         }
+    }
+
+    #[test]
+    fn a_key_is_gone_only_once_every_node_has_said_that_it_lacks_it() {
+        let (mut holdings, whole) = wanting();
+        holdings.sought_in_vain = holdings.missing().collect();
+        assert!(!holdings.is_gone(&KEY), "a silent node may have it");
+        holdings.have_all_answered = true;
+        assert!(holdings.is_gone(&KEY) && !holdings.is_gone(&PublicKey([2; 32])));
+        holdings.synced.insert(NodeId(4), whole);
+        assert!(!holdings.is_gone(&KEY), "another triple has it, and has not given it");
     }
 
     #[test]

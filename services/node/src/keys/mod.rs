@@ -37,13 +37,14 @@ use tokio::{
 };
 
 pub use self::builds::Launcher;
+pub(crate) use self::{
+    builds::routes as routes_of_builds,
+    drawing::{draft_secret, routes},
+    peers::{Found, refill_from, secure},
+};
 use self::{
     drawing::Drawn,
     holdings::{Holdings, has_same_keys},
-};
-pub(crate) use self::{
-    drawing::{draft_secret, routes},
-    peers::{Found, refill_from, secure},
 };
 use crate::{Node, NodeConfig};
 

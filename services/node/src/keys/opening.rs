@@ -16,6 +16,12 @@ use protocol::{
 use super::{Build, Keys};
 
 impl Keys {
+    /// Whether `upload` is for a key that every node has said it lacks, so that no retry can ever be saved.
+    pub fn is_for_a_lost_key(&self, upload: &[u8]) -> bool {
+        let is_gone = |key| self.running().iter().any(|build| build.holdings.borrow().is_gone(&key));
+        Upload::parse(upload).is_ok_and(|it| is_gone(it.header.key))
+    }
+
     /// Opens each upload in the enclave that holds its key, if this triple may write under that. The uploads of an enclave that
     /// fails stay [`Outcome::Unknown`], for another node. It is an error only if none succeeds.
     pub async fn open(&self, first_slot: Slot, uploads: Batch) -> io::Result<Sections> {

@@ -120,10 +120,16 @@ async fn search_further(node: &Node, build: &Build) {
         others.sort_by_key(|other| other.id.0.wrapping_sub(node.config.id.0));
         let asking = Vec::from_iter(others.iter().map(Other::learn_from));
         let mut asking = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE);
-        while is_wanting(&build.holdings.borrow()) && asking.next().await.is_some() {}
-        build
-            .holdings
-            .send_modify(|it| it.sought_in_vain = it.missing().filter(|it| wanted.contains(it)).collect());
+        let mut answered = 0;
+        while is_wanting(&build.holdings.borrow())
+            && let Some(outcome) = asking.next().await
+        {
+            answered += usize::from(outcome.is_ok());
+        }
+        build.holdings.send_modify(|it| {
+            it.sought_in_vain = it.missing().filter(|it| wanted.contains(it)).collect();
+            it.have_all_answered = answered == others.len();
+        });
         // A key that is lost is missed until its day is finished.
         pause = if is_wanting(&build.holdings.borrow()) {
             (node.silence() / 6).min(2 * pause)

@@ -4,12 +4,14 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use futures_util::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use ledger_client::unverified;
-use register::Seats;
+use register::{Outcome, Seats};
 use segment::{Call, NodeId, Record, Reply, Request};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
 };
+
+use witness_client::Seat;
 
 use crate::{Node, node::Setback};
 
@@ -25,6 +27,8 @@ const MAX_REPEATS: usize = 128;
 const QUIET_FOR: Duration = Duration::from_secs(1);
 /// A keeper whose calls have failed for so long is a problem, unless it has not been called for as long.
 const MISSED_AFTER: Duration = Duration::from_secs(10);
+/// A keeper that takes longer to answer is named, if receipts have stopped.
+const SLOW_AFTER: Duration = Duration::from_secs(2);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
@@ -44,9 +48,20 @@ impl Default for Repeats {
     }
 }
 
-/// The callees whose last calls failed.
+/// A call that has been made.
+pub(super) struct Ended {
+    call: Call,
+    outcome: Result<Reply, Setback>,
+    took: Duration,
+}
+
+/// What went wrong in the last call to each callee.
 #[derive(Default)]
-pub(super) struct Troubles(BTreeMap<Callee, Trouble>);
+pub(super) struct Troubles {
+    failing: BTreeMap<Callee, Trouble>,
+    /// By seat, the keepers that answered to little purpose, and why.
+    lagging: BTreeMap<usize, &'static str>,
+}
 
 struct Trouble {
     since: Instant,
@@ -55,10 +70,11 @@ struct Trouble {
     is_logged: bool,
 }
 
-pub(super) async fn make(node: &Node, pause: Option<Duration>, call: Call) -> (Call, Result<Reply, Setback>) {
+pub(super) async fn make(node: &Node, pause: Option<Duration>, call: Call) -> Ended {
     if let Some(pause) = pause {
         sleep(pause).await;
     }
+    let began = Instant::now();
     let outcome = match &call.request {
         Request::Put(_, _, bytes, _) if bytes.len() <= MAX_REPEATED_BYTES => {
             insist(&node.writing.repeats, || ask(node, &call.request)).await
@@ -71,7 +87,7 @@ pub(super) async fn make(node: &Node, pause: Option<Duration>, call: Call) -> (C
         }
         request => ask(node, request).await,
     };
-    (call, outcome)
+    Ended { call, outcome, took: began.elapsed() }
 }
 
 /// A put whose packets were lost looks like one that waits for a slow disk. So it is repeated, and not given up.
@@ -116,17 +132,24 @@ fn has_taken_effect(node: &Node, record: &Record) -> bool {
 }
 
 impl Troubles {
-    /// Notes how a call ended, and gives its reply.
-    pub fn note(&mut self, call: &Call, outcome: Result<Reply, Setback>) -> Option<Reply> {
-        let callee = Callee::of(call);
-        let (since, was_logged) = self.0.remove(&callee).map(|it| (it.since, it.is_logged)).unzip();
+    /// Notes how a call ended, and gives it back with its reply.
+    pub fn note(&mut self, Ended { call, outcome, took }: Ended) -> (Call, Option<Reply>) {
+        let callee = Callee::of(&call);
+        if let (Callee::Keeper(seat), Ok(Reply::Keeper(answer))) = (callee, &outcome) {
+            match answer.outcome {
+                Outcome::Starting => self.lagging.insert(seat, "it has not caught up since it started"),
+                _ if took >= SLOW_AFTER => self.lagging.insert(seat, "it answers too slowly"),
+                _ => self.lagging.remove(&seat),
+            };
+        }
+        let (since, was_logged) = self.failing.remove(&callee).map(|it| (it.since, it.is_logged)).unzip();
         let was_logged = was_logged == Some(true);
         match outcome {
             Ok(reply) => {
                 if was_logged {
                     tracing::info!("{callee} answers again");
                 }
-                Some(reply)
+                (call, Some(reply))
             }
             Err(why) => {
                 let since = since.unwrap_or_else(Instant::now);
@@ -134,39 +157,49 @@ impl Troubles {
                 if is_logged && !was_logged {
                     tracing::warn!("{callee} fails: {why}");
                 }
-                self.0.insert(callee, Trouble { since, last: Instant::now(), why, is_logged });
-                None
+                self.failing.insert(callee, Trouble { since, last: Instant::now(), why, is_logged });
+                (call, None)
             }
         }
     }
 
     /// The longer a callee has failed, the less often it is called.
     pub fn pause_before(&self, call: &Call) -> Option<Duration> {
-        let failed_for = || self.0.get(&Callee::of(call)).map_or(Duration::ZERO, |it| it.since.elapsed());
+        let failed_for =
+            || self.failing.get(&Callee::of(call)).map_or(Duration::ZERO, |it| it.since.elapsed());
         call.is_retry.then(|| (failed_for() / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
     }
 
     pub fn has(&self, store: NodeId) -> bool {
-        self.0.contains_key(&Callee::Store(store))
+        self.failing.contains_key(&Callee::Store(store))
     }
 
-    pub fn leave_no_quorum_of(&self, seats: Seats) -> bool {
-        (0..seats.count()).filter(|seat| !self.0.contains_key(&Callee::Keeper(*seat))).count()
-            < seats.quorum()
+    /// If the keepers that answer well make no quorum, what is wrong with the others, in words that follow "it waits for".
+    pub fn of_keepers(&self, seats: Seats, keepers: &[Seat]) -> Option<String> {
+        let in_words = |(seat, keeper): (usize, &Seat)| {
+            let failure = self.failing.get(&Callee::Keeper(seat)).map(|it| it.why.to_string());
+            let why = failure.or_else(|| self.lagging.get(&seat).map(|why| (*why).to_owned()))?;
+            Some(format!("; {}: {why}", keeper.key.name()))
+        };
+        let each = Vec::from_iter(keepers.iter().enumerate().filter_map(in_words));
+        (seats.count() - each.len() < seats.quorum())
+            .then(|| format!("the keepers, of which too many are away or answer too slowly{}", each.concat()))
     }
 
     /// The seats of the keepers that go on failing.
     pub fn missed_keepers(&self) -> impl Iterator<Item = usize> {
         let lasts = |it: &Trouble| it.last - it.since >= MISSED_AFTER && it.last.elapsed() < MISSED_AFTER;
-        self.0.iter().filter(move |(_, trouble)| lasts(trouble)).filter_map(|(callee, _)| match callee {
-            Callee::Keeper(seat) => Some(*seat),
-            _ => None,
-        })
+        self.failing.iter().filter(move |(_, trouble)| lasts(trouble)).filter_map(
+            |(callee, _)| match callee {
+                Callee::Keeper(seat) => Some(*seat),
+                _ => None,
+            },
+        )
     }
 
     /// Each after a semicolon.
     pub fn in_words(&self) -> String {
-        self.0.iter().map(|(callee, Trouble { why, .. })| format!("; {callee}: {why}")).collect()
+        self.failing.iter().map(|(callee, Trouble { why, .. })| format!("; {callee}: {why}")).collect()
     }
 }
 
