@@ -10,47 +10,43 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
-use aggregator_host::HostConfig;
+use aggregator::{Request, api::NODES};
 use anyhow::{Context, Result};
 use axum::{
     Router,
     extract::Path,
     routing::{get, post},
 };
-use deployment::{Binaries, Node, Process, Role, Service, read_toml};
+use deployment::{MachineFolder, Node, Process, Role, read_toml};
+use enclave_host::KeyringFile;
 use front::api;
 use protocol::{
-    Catalog, Close, Closing, Entry, GroupId, Hash, Key, LogPosition, Offer, ProvenEntry, Slot, View, decode,
-    encode,
-    service::{KEYS_PATH, KeyRequest},
+    Catalog, Close, Closing, Entry, GroupId, Hash, Key, KeyTerms, LogPosition, Offer, ProvenEntry, Slot,
+    View, encode,
 };
 use tlog::Tree;
-use tokio::task::JoinSet;
-use transport::{Bytes, Client, Method, Party};
+use tokio::task::{JoinSet, spawn_blocking};
+use transport::Bytes;
 
 use super::stage::{Stage, patiently};
 
-const NAME: &str = "tampered";
 const GROUP: GroupId = GroupId(1);
-const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The tampered aggregator and a front that offers it. Both stop when this is dropped.
+/// A front that offers the tampered aggregator's key. It stops when this is dropped.
 pub struct Cheat {
     build: Hash,
     front: String,
     uploads: Arc<AtomicU64>,
     _server: JoinSet<Infallible>,
-    _aggregator: Process,
 }
 
 impl Cheat {
     pub async fn start(stage: &Stage) -> Result<Self> {
-        let aggregator = launch(stage)?;
-        let key = ask_for_key(stage, aggregator.node()).await?;
-        let certificate = stage.deployment().machine(NAME).chip_evidence()?.certificate;
+        let machine = stage.deployment().machine(&first(stage, Role::Aggregator)?.machine);
+        let key = draw_key(stage, &machine).await?;
+        let certificate = machine.chip_evidence()?.certificate;
         let build = key.clone().check(&stage.deployment().trust()?, Some(&certificate))?.build();
         let chip = key.chip;
         let offer = log_offer(stage, key, publish(stage).await?).await?;
@@ -71,7 +67,7 @@ impl Cheat {
         let (front, mut server) = (listener.local_addr()?.to_string(), JoinSet::new());
         let tls = serving::server_config(certificates, rustls::crypto::aws_lc_rs::default_provider())?;
         server.spawn(transport::serve_tls(listener, Arc::new(tls), router));
-        Ok(Self { build, front, uploads, _server: server, _aggregator: aggregator })
+        Ok(Self { build, front, uploads, _server: server })
     }
 
     /// What the chip's quote says that it runs.
@@ -102,42 +98,20 @@ async fn publish(stage: &Stage) -> Result<Hash> {
     patiently("publish the tampered build", publish).await
 }
 
-/// Runs the tampered binary as a group of one on an honest aggregator's chip.
-fn launch(stage: &Stage) -> Result<Process> {
-    let (deployment, honest) = (stage.deployment(), first(stage, Role::Aggregator)?);
-    let (from, to) = (deployment.machine(&honest.machine), deployment.machine(NAME));
-    let ports = stage.cluster.processes().iter().map(|process| process.node().port);
-    let port = ports.max().unwrap_or(honest.port) + Role::Aggregator.services().len() as u16;
-    let node = Node { name: NAME.into(), machine: NAME.into(), group: Some(GROUP), port, ..honest.clone() };
-
-    let chip: tee_emulator::Config = read_toml(&from.config(node.role))?;
-    let host = HostConfig {
-        group: GROUP,
-        machine: NAME.into(),
-        machines: vec![replica::Machine { name: NAME.into(), address: node.address(Service::Peers) }],
-        listen_host: node.address(Service::Main),
-        listen_peers: node.address(Service::Peers),
-        listen_partials: node.address(Service::Partials),
-        ..serde_json::from_slice(&fs::read(from.path().join(&chip.host))?)?
-    };
-    let binary = to.path().join("tally-aggregator");
-    fs::create_dir_all(to.path())?;
-    fs::copy(from.config(node.role), to.config(node.role))?;
-    fs::copy(from.path().join(&chip.trust), to.path().join(&chip.trust))?;
-    fs::write(to.path().join(&chip.host), serde_json::to_vec(&host)?)?;
+/// Runs the tampered binary on the chip of the `honest` machine, and has it draw and quote a key for today.
+async fn draw_key(stage: &Stage, honest: &MachineFolder) -> Result<Key> {
+    let (folder, chip) =
+        (tempfile::tempdir()?, read_toml::<tee_emulator::Config>(&honest.config(Role::Aggregator))?);
+    let (binary, trust) = (folder.path().join("tally-aggregator"), honest.path().join(&chip.trust));
     fs::write(&binary, tampered_binary(stage)?)?;
-    let process = Process::new(node, to, Binaries { aggregator: binary, ..Binaries::current()? });
-    process.start().map(|()| process)
-}
-
-async fn ask_for_key(stage: &Stage, node: &Node) -> Result<Key> {
-    let client = Client::holding(stage.deployment().operator_token()?.shown_to(Party::Aggregator));
-    let request = KeyRequest { slots: Slot::at(stage.clock.now()).day().slots(), readers: [].into() };
-    let ask = async || {
-        let (address, body) = (node.address(Service::Main), encode(&request).into());
-        Ok(decode(&client.call(Method::POST, &address, KEYS_PATH, body, TIMEOUT).await?.ok()?.body)?)
-    };
-    patiently("get a key from the tampered build", ask).await
+    let (_process, socket) = tee_emulator::launch(&tee_emulator::Config { binary, trust, ..chip })?;
+    let keyring = folder.path().join("keyring");
+    let (enclave, _) =
+        spawn_blocking(move || KeyringFile::start_enclave(&keyring, socket, NODES, Vec::new())).await??;
+    let slots = Slot::at(stage.clock.now()).day().slots();
+    let KeyTerms { public, .. } =
+        enclave.call(Request::GenerateShardKey { shard: GROUP, slots, readers: [].into() }).await?;
+    Ok(enclave.call(Request::QuoteKey(public)).await?)
 }
 
 /// Logs the current offer again, with `key` and the entry `build` in place of the honest ones.

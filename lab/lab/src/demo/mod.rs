@@ -9,9 +9,9 @@ mod days;
 mod screen;
 mod stage;
 
-use std::{env, thread::available_parallelism, time::Instant};
+use std::{env, thread::available_parallelism};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use console::style;
 use deployment::{Binaries, Shape};
 use front::api::ReleaseReport;
@@ -88,7 +88,7 @@ async fn story(args: &Args, folder: &TempDir) -> Result<()> {
     let last_day = Day(stage.first_day.0 + args.days - 1);
     let truth = live_the_days(&stage, &crowd, last_day).await?;
     let (numbers, hour) = show_numbers(&stage, &crowd, last_day, &truth).await?;
-    kill_the_leader(&stage, &crowd, hour, &numbers).await?;
+    kill_an_aggregator(&stage, &crowd, hour, &numbers).await?;
     offer_a_tampered_build(&stage, &crowd).await?;
     if args.exit {
         return Ok(());
@@ -181,18 +181,17 @@ async fn show_numbers(stage: &Stage, crowd: &Crowd, day: Day, truth: &Truth) -> 
     Ok((numbers, hour))
 }
 
-async fn kill_the_leader(stage: &Stage, crowd: &Crowd, hour: Slot, before: &Numbers) -> Result<()> {
-    heading(4, "The aggregators' leader is killed");
-    let leader = async || stage.cluster.leader(Some(GroupId(0))).await.ok_or(anyhow::anyhow!("none leads"));
-    let (old, killed) = (patiently("find the leader", leader).await?, Instant::now());
+async fn kill_an_aggregator(stage: &Stage, crowd: &Crowd, hour: Slot, before: &Numbers) -> Result<()> {
+    heading(4, "The busiest aggregator is killed");
+    let busiest = async || stage.cluster.leader(Some(GroupId(0))).await.context("none answers");
+    let old = patiently("find the busiest aggregator", busiest).await?;
+    let old_name = &old.node().name;
     old.kill();
-    let new = screen::during("electing", patiently("elect a leader", leader)).await?;
-    let (old_name, new_name, seconds) = (&old.node().name, &new.node().name, killed.elapsed().as_secs_f64());
-    done(format!("{old_name} is dead; {new_name} took over in {seconds:.1} s"));
+    done(format!("{old_name} is dead"));
 
     let hour = Slots::starting(hour, 1);
     let truth = screen::during("checking in", days::live(stage, crowd, hour, &ProgressBar::hidden())).await?;
-    done(format!("{} more phones checked in without it", grouped(truth.phones)));
+    done(format!("The others took over: {} more phones checked in without it", grouped(truth.phones)));
 
     let after = read_numbers(stage, before.report.slots).await?;
     ensure!(after.raw == before.raw && after.report == before.report, "the release has changed");
