@@ -1116,7 +1116,7 @@ components:
         required: [address, state]
         properties:
           address: { type: string }
-          state: { type: string, enum: [leader, follower, catching_up, cut_off, down] }
+          state: { type: string, enum: [leader, follower, serving, catching_up, cut_off, down] }
           log_size: { type: [integer, "null"] }
           witnessed_time: { type: [integer, "null"] }
           measurement: { type: [string, "null"] }

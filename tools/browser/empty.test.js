@@ -51,7 +51,7 @@ browse("health follows replicas that stop and come back", async (page) => {
     await see(group, "down");
     await inspect(page, "health");
     process.kill(aggregators[1], "SIGSTOP");
-    await see(page, "Aggregator group 0 has no leader");
+    await see(page, "Aggregator group 0 is not serving");
   } finally {
     aggregators.forEach((pid) => process.kill(pid, "SIGCONT"));
   }

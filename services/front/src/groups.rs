@@ -26,6 +26,8 @@ pub struct Route {
     pub batcher: Arc<Batcher>,
     /// For anything else.
     pub replicas: Replicas,
+    /// The addresses of the group's own machines.
+    pub members: Vec<String>,
     pub inquiries: Semaphore,
 }
 
@@ -97,7 +99,9 @@ impl Groups {
                 let new = || (nodes.clone(), batcher(Dispatcher::of_nodes(client.clone(), nodes.clone())));
                 let batcher = to_nodes.get_or_insert_with(new).1.clone();
                 let replicas = Replicas::new(naming(client, id), nodes.clone());
-                routes.insert(id, Route::new(batcher, replicas));
+                let own = document.triples.get(&id).into_iter().flat_map(|triple| triple.nodes.values());
+                let members = own.map(|node| address_of(node, dial)).collect();
+                routes.insert(id, Route::new(batcher, replicas, members));
             } else {
                 routes.entry(id).or_insert_with(|| Route::to_group(client, id, &group.hosts));
             }
@@ -106,13 +110,13 @@ impl Groups {
 }
 
 impl Route {
-    fn new(batcher: Arc<Batcher>, replicas: Replicas) -> Arc<Self> {
-        Arc::new(Self { batcher, replicas, inquiries: Semaphore::new(MAX_INQUIRIES) })
+    fn new(batcher: Arc<Batcher>, replicas: Replicas, members: Vec<String>) -> Arc<Self> {
+        Arc::new(Self { batcher, replicas, members, inquiries: Semaphore::new(MAX_INQUIRIES) })
     }
 
     fn to_group(client: &Client, id: GroupId, addresses: &[String]) -> Arc<Self> {
         let batcher = batcher(Dispatcher::new(naming(client, id), addresses.to_vec()));
-        Self::new(batcher, Replicas::new(naming(client, id), addresses.to_vec()))
+        Self::new(batcher, Replicas::new(naming(client, id), addresses.to_vec()), addresses.to_vec())
     }
 }
 
@@ -126,9 +130,9 @@ fn naming(client: &Client, group: GroupId) -> Client {
 
 /// Every front prefers the same nodes, so that their batches share commits.
 fn nodes_in_order(configuration: &Configuration, dial: &BTreeMap<String, String>) -> Vec<String> {
-    configuration
-        .document
-        .nodes()
-        .map(|(_, node)| dial.get(&node.host).unwrap_or(&node.host).clone())
-        .collect()
+    configuration.document.nodes().map(|(_, node)| address_of(node, dial)).collect()
+}
+
+fn address_of(node: &configuration::Node, dial: &BTreeMap<String, String>) -> String {
+    dial.get(&node.host).unwrap_or(&node.host).clone()
 }

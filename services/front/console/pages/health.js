@@ -5,7 +5,7 @@ import { aside, badge, card, h, heading, message, page, redraw, table } from "..
 import { count, number, short, time } from "../words.js";
 import { cosigning } from "./transparency.js";
 
-const TONES = { leader: "good", follower: "good", catching_up: "waiting", cut_off: "bad", down: "bad" };
+const TONES = { leader: "good", follower: "good", serving: "good", catching_up: "waiting", cut_off: "bad", down: "bad" };
 
 export async function health({ signal }) {
   const [verdict, details] = [h("p", { role: "status" }), h("div", { class: "page" })];
@@ -45,7 +45,7 @@ function judge(health, sets) {
   const stopped = sets.find(([, replicas]) => !replicas.some(isServing));
   const ailing = sets.flatMap(([, replicas]) => replicas).filter((replica) => !isServing(replica));
   if (stopped)
-    return ["bad", `${stopped[0]} has no leader. Uploads or releases wait until most of its replicas are back.`];
+    return ["bad", `${stopped[0]} is not serving. Uploads or releases wait until most of its replicas are back.`];
   if (!health.has_offer)
     return ["waiting", "Phones cannot check in: they have nothing on offer. The ledger’s notes say why."];
   if (health.ledger.some(({ state, note }) => state === "leader" && note))
@@ -55,6 +55,8 @@ function judge(health, sets) {
       "waiting",
       `Phones can check in, but ${count(ailing.length, "replica")} ${ailing.length === 1 ? "is" : "are"} not serving.`,
     ];
+  if (health.groups.flatMap(({ replicas }) => replicas).some(({ state, note }) => state === "serving" && note))
+    return ["waiting", "Phones can check in, but an aggregator is held up. Its note says why."];
   return ["good", "Every replica is serving, and phones can check in."];
 }
 

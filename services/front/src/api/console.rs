@@ -182,7 +182,9 @@ pub enum ReplicaState {
     Leader,
     /// It hears from a leader, and votes.
     Follower,
-    /// It has no vote yet.
+    /// It is a node, and gives receipts.
+    Serving,
+    /// It has no vote yet, or is a node that gives no receipts.
     CatchingUp,
     /// It has a vote, and has lost touch with the others.
     CutOff,
