@@ -55,7 +55,8 @@ pub async fn show(mut auditor: Auditor, wanted: &str, printer: &Printer) -> Resu
         .get(index as usize)
         .with_context(|| format!("the log has {} entries, numbered from 0", entries.len()))?;
     let (id, no_effect) = (Hash::leaf(bytes), why_no_effect(catalog, index));
-    let entry = decode::<Entry>(bytes).map_or_else(|_| json!(round_in(bytes)), |entry| json!(entry));
+    let segments = || json!(round_in(bytes).map(|round| json!({ "segments": round })));
+    let entry = decode::<Entry>(bytes).map_or_else(|_| segments(), |entry| json!(entry));
     let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
     let effect = no_effect.as_ref().map(|why| format!("\nIt has no effect: {}", harmless(why)));
     let contents = if entry.is_null() { hex.clone() } else { format!("{entry:#}") };
