@@ -17,11 +17,11 @@ const LOOKS_BACK: usize = 4;
 /// A pause in the servers' ordinary work.
 #[derive(Clone, Debug, Serialize)]
 pub struct Event {
-    /// `checkpoint` when some aggregator has finished one, and `close` when the ledger shows one.
+    /// `close` when the ledger shows one, and `checkpoint` when a Raft replica has finished one.
     pub what: &'static str,
     /// When it was seen.
     pub at_s: f64,
-    /// The uploads in the first group's open slots, a second earlier.
+    /// The uploads in the first group's open slots, a second earlier. Only a Raft group knows that.
     pub open_ids: u64,
     /// The highest p99 of that second, the one before and the one after.
     pub p99_ms: f64,

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use deployment::{Role, Service};
+use deployment::{Core, Role, Service};
 use fleet::workload::Workload;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
@@ -47,7 +47,8 @@ pub(crate) async fn preload(
 ) -> Result<Tally> {
     let mut filling = Filling { stage, scenario, workload, tally: Tally::default() };
     filling.send(scenario.ids.div_ceil(BATCH), progress).await?;
-    if let Some(rate) = scenario.rate.filter(|_| scenario.across_checkpoint) {
+    // Nodes write a checkpoint at every close.
+    if let Some(rate) = scenario.rate.filter(|_| scenario.across_checkpoint && scenario.core == Core::Raft) {
         progress.set_message("bringing a checkpoint near");
         filling.until_checkpoint().await?;
         let (between, ahead) = (filling.until_checkpoint().await?, rate * scenario.seconds / 3.0);

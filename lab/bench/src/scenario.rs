@@ -105,9 +105,9 @@ pub enum Keys {
 pub enum Fault {
     /// A follower is dead throughout.
     ReplicaDown,
-    /// The leader is killed.
+    /// The busiest node is killed.
     KillLeader,
-    /// The leader is frozen with its sockets open.
+    /// It is frozen with its sockets open.
     PauseLeader,
     /// A follower restarts with an empty disk.
     WipeFollower,
