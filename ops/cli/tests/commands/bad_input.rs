@@ -8,7 +8,7 @@ use protocol::Hash;
 use rustix::process::Signal;
 use transport::{Bytes, Client, Method};
 
-use crate::site::{PATIENCE, Site, TALLY, repository};
+use crate::site::{PATIENCE, Site, TALLY, eventually, repository};
 
 #[track_caller]
 fn up_fails(site: &Site, line: &str, advice: &[&str]) {
@@ -83,9 +83,7 @@ fn a_models_hidden_files_stay_private() {
     assert!(!is_public("weights"));
     assert!(site.ok("model publish --version 1 model").contains("Model 1 (Data/weights.bin) is entry"));
     assert!(site.ok("model publish --version 2 one.tflite").contains("Model 2 (one.tflite) is entry"));
-    crate::site::eventually(|| {
-        (is_public("weights") && is_public("one")).then_some(()).ok_or("not served".into())
-    });
+    eventually(|| (is_public("weights") && is_public("one")).then_some(()).ok_or("not served".into()));
     assert!(!is_public("a secret"));
     site.fails("model publish --version 3 model/.env", "not hidden");
     for (version, is_beyond_schema) in [(16, false), (17, true)] {
@@ -133,8 +131,30 @@ fn a_data_folder_of_another_deployment() {
 }
 
 #[test]
-fn a_rebuilt_aggregator_is_kept_from_the_old_builds_data() {
-    let site = Site::initialised();
+fn nodes_whose_copies_of_their_build_are_damaged_fetch_it_whatever_is_installed() {
+    let (site, binary) = (Site::initialised(), fs::read(Binaries::beside(TALLY).aggregator).unwrap());
+    site.forget_own_builds();
+    let mut up = site.up();
+    site.ok("build publish --commit one");
+    site.wait_for_row("group list", "0 serving");
+    up.signal(Signal::INT);
+    fs::write(site.path("rebuilt"), [&binary[..], b"changed"].concat()).unwrap();
+    let old = Hash::of(&binary);
+    for node in 1..=3 {
+        let data =
+            site.deployment().machine(&format!("aggregator-0-{node}")).data(deployment::Role::Aggregator);
+        let kept = data.with_extension("builds").join(old.to_string());
+        fs::remove_file(&kept).unwrap();
+        fs::write(kept, "damaged").unwrap();
+    }
+    let _up = site.start("up --aggregator rebuilt");
+    let status = eventually(|| site.run("status"));
+    assert_eq!(status.matches(&old.short()).count(), 3, "{status}");
+}
+
+#[test]
+fn a_rebuilt_aggregator_is_kept_from_a_raft_groups_data() {
+    let site = Site::initialised_with("--core raft");
     site.forget_own_builds();
     site.up().signal(Signal::INT);
     let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();

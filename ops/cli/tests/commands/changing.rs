@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use deployment::{Binaries, Cluster, Deployment, Loopback, Process, Shape, Topology};
+use deployment::{Binaries, Cluster, Core, Deployment, Loopback, Process, Shape, Topology};
 use front::api::{ReleaseStanding, ReleaseSummary, Role};
 use platform::ClockPlan;
 use protocol::{Catalog, Day, Hash, Slot};
@@ -33,10 +33,19 @@ fn wait_for_row(site: &Site, line: &str, words: &str) -> String {
 }
 
 #[test]
-fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
+fn an_upgraded_triple_is_replaced_and_then_stopped_once_its_releases_are_out() {
+    upgrade_and_remove_the_first_group(Core::Segments);
+}
+
+#[test]
+fn an_upgrade_ends_with_the_raft_group_stopped_once_its_releases_are_out() {
+    upgrade_and_remove_the_first_group(Core::Raft);
+}
+
+fn upgrade_and_remove_the_first_group(core: Core) {
     let site = Site::empty();
     set_day(&site, 0);
-    site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
+    site.ok(&format!("init --address {} --test-clock clock.json --core {core}", site.loopback.address()));
     fs::write(site.path("unread.sql"), UNREAD).unwrap();
     fs::write(site.path("what-people-did.sql"), WEEKLY).unwrap();
     let mut up = site.up();
@@ -56,11 +65,20 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
     fs::write(site.path("old"), &binary).unwrap();
     fs::write(site.path("new"), [&binary[..], b"!"].concat()).unwrap();
-    let said = site.ok("upgrade new --commit two");
+    let mut said = site.ok("upgrade new --commit two --core segments");
+    let new = Hash::of(&fs::read(site.path("new")).unwrap()).short();
+    // An upgrade gives nodes no successors, and their shard the new build.
+    let (switch, last_build) = match core {
+        Core::Raft => ("once its groups serve".to_owned(), &old),
+        Core::Segments => {
+            said += &["group add --weight 80", "group drain 0"].map(|line| site.ok(line)).concat();
+            (format!("Uploads go to build {new} from 2030-01-03 00:00"), &new)
+        }
+    };
     assert!(said.contains("Group 1 is ready, and will serve from 2030-01-03 00:00"), "{said}");
     assert!(said.contains("Group 0 is offered until 2030-01-03 00:00"), "{said}");
     wait_for_row(&site, "group list", "1 ready");
-    assert!(site.ok("upgrade new --commit two --now").contains("once its groups serve"));
+    assert!(site.ok("upgrade new --commit two --now").contains(&switch));
     set_day(&site, 2);
     wait_for_row(&site, "group list", "1 serving");
     assert!(site.ok("upgrade new --commit two").contains("New uploads go to"));
@@ -75,12 +93,13 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
 
     // Its keys have closed by then, but the job's first weekly release is still to come.
     set_day(&site, 3);
-    let list = wait_for_row(&site, "group list", &format!("0 draining 3 {old} is needed by 1 release(s)"));
+    let list =
+        wait_for_row(&site, "group list", &format!("0 draining 3 {last_build} is needed by 1 release(s)"));
     assert!(list.contains("soon after 2030-01-08 14:00"), "{list}");
     site.fails("group remove 0", "still needed");
     site.ok("job retire what-people-did");
 
-    set_day(&site, 8);
+    set_day(&site, 9);
     assert!(site.ok("group drain 0 --wait").contains("can be stopped now"));
     let releases = wait_for_row(&site, "release list what-people-did", "7d released");
     let weekly = releases.lines().find(|line| has_row(line, "7d released")).unwrap();
@@ -106,7 +125,7 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     eventually(|| site.processes("aggregator-0-").is_empty().then_some(()).ok_or("it still runs".to_owned()));
     // The ledger has lost the serving build's binary, so the new group gets it from the serving group's folders.
     assert!(site.ok("group add --weight 120 --now").contains("Group 2 is ready"));
-    set_day(&site, 10);
+    set_day(&site, 11);
     wait_for_row(&site, "group list", "2 serving");
     assert!(up.signal(Signal::INT).success());
     let _up = site.up();
@@ -133,15 +152,24 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
 
 #[test]
 fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
+    retire_after_an_upgrade(Core::Segments, "Uploads go to build", "0 serving");
+}
+
+#[test]
+fn a_raft_groups_build_that_is_retired_after_an_upgrade_is_offered_no_more() {
+    retire_after_an_upgrade(Core::Raft, "Group 0 is offered until", "1 serving");
+}
+
+fn retire_after_an_upgrade(core: Core, said_of_the_upgrade: &str, row_at_the_end: &str) {
     let site = Site::empty();
     set_day(&site, 0);
-    site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
+    site.ok(&format!("init --address {} --test-clock clock.json --core {core}", site.loopback.address()));
     let _up = site.up();
     let old = site.ok("build publish --commit one")["Build ".len()..][..12].to_owned();
     wait_for_row(&site, "group list", &format!("0 serving 3 {old}"));
     let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
     fs::write(site.path("new"), [&binary[..], b"!"].concat()).unwrap();
-    assert!(site.ok("upgrade new --commit two").contains("Group 0 is offered until"));
+    assert!(site.ok("upgrade new --commit two --core segments").contains(said_of_the_upgrade));
     let deployment = Deployment::open(site.path("tally-local")).unwrap();
     // Nobody is paged for a group that only waits for its first day.
     let monitor = transport::Client::holding(deployment.operator_token().unwrap().for_metrics());
@@ -185,7 +213,7 @@ fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
         Ok(said) | Err(said) => Err(said),
     });
     set_day(&site, 2);
-    wait_for_row(&site, "group list", "1 serving");
+    wait_for_row(&site, "group list", row_at_the_end);
 }
 
 #[test]
@@ -221,7 +249,7 @@ fn other_parties_run_witnesses_whose_seeds_the_operator_never_sees() {
     assert!(!site.path("tally-local/machines/witness-1").exists());
 
     fs::create_dir_all(site.path("given/public")).unwrap();
-    for name in ["public/trust.toml", "public/witnesses.toml"] {
+    for name in ["public/trust.toml", "public/witnesses.toml", "public/segments-key.txt"] {
         fs::copy(site.path("tally-local").join(name), site.path("given").join(name)).unwrap();
     }
     site.ok("witness keygen stranger --name witness-1");
@@ -259,7 +287,7 @@ fn op72_servers_with_nodes_move_although_the_whole_ledger_was_lost_with_them() {
     use deployment::Role;
 
     let (site, elsewhere) = (Site::with_a_clock_at_noon(), Loopback::reserve().unwrap());
-    let shape = Shape { core: deployment::Core::Segments, tokens: true, relays: 1, ..Shape::default() };
+    let shape = Shape { tokens: true, relays: 1, ..Shape::default() };
     let mut topology = Topology::local(shape, &site.loopback.address());
     let mut replicas = Vec::from_iter(topology.machines.extract_if(.., |it| it.ledger.is_some())).into_iter();
     for server in topology.machines.iter_mut().filter(|it| it.aggregator.is_some()) {

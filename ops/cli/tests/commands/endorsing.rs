@@ -159,18 +159,14 @@ async fn phones_accept_an_offer_only_while_two_other_parties_vouch_for_the_build
     days_left(&site, 45).await;
     assert!(site.ok(&renew("university")).contains("Nothing is due"));
 
-    // An upgrade drains nothing until the new build is endorsed, although its group has given its keys.
+    // An upgrade changes nothing until the new build is endorsed.
     let new_build = [fs::read(Binaries::beside(TALLY).aggregator).unwrap(), b"changed".into()].concat();
     fs::write(site.path("new-build"), &new_build).unwrap();
     let mut upgrade = site.start(&format!("upgrade new-build --commit {other}"));
-    upgrade.wait_for("Waiting for them");
-    cluster.follow_topology().unwrap().into_iter().for_each(|process| process.start().unwrap());
-    eventually(|| {
-        site.run("audit entries")
-            .and_then(|all| (all.matches("group 1, ").count() >= 2).then_some(()).ok_or(all))
-    });
+    upgrade.wait_for("Waiting for most nodes");
+    site.wait_for_row("status", &format!("it cannot run build {}", Hash::of(&new_build).short()));
     let mut survey = Survey::of(&site.deployment()).await.unwrap();
-    assert_eq!(survey.phase(GroupId(1)).await.unwrap(), Phase::Joining);
+    assert_ne!(survey.group(GroupId(0)).unwrap().build, Some(Hash::of(&new_build)));
     assert_eq!(survey.phase(GroupId(0)).await.unwrap(), Phase::Serving);
     for party in ["university", "newspaper"] {
         site.ok(&build(party, &other));

@@ -1,9 +1,11 @@
 //! The commands of `docs/changing.md` when they are interrupted, given at the same time, or given the wrong thing.
 
+mod raft;
+
 use std::{fs, path::Path, process::Command, time::Duration};
 
 use configuration::Configuration;
-use deployment::{Binaries, Cluster, Options, Phase, Role, Shape, Survey, Topology, init, read_toml};
+use deployment::{Binaries, Cluster, Core, Options, Phase, Role, Shape, Survey, Topology, init, read_toml};
 use endorsing::Signer;
 use front::api;
 use platform::{ClockPlan, Seed};
@@ -12,7 +14,7 @@ use rustix::process::Signal;
 use transport::Problem;
 
 use crate::{
-    running::{fetch, persist},
+    running::{fetch, persist, until_started},
     site::{Site, TALLY, Up, eventually, has_row},
 };
 
@@ -68,21 +70,22 @@ fn an_interrupted_group_add_carries_on_with_the_same_group() {
 
 #[test]
 fn a_group_that_is_added_while_an_upgrade_waits_is_upgraded_too() {
-    let stage = Stage::serving(1);
-    let mut upgrade = stage.begin("upgrade new --commit two --now");
-    let withheld = stage.cluster.follow_topology().unwrap();
-    stage.finish(stage.begin("group add --weight 7 --now"));
-    withheld.iter().for_each(|process| process.start().unwrap());
-    upgrade.wait_for("Group 3 runs from");
+    let (stage, new) = (Stage::serving(1), Hash::of(&new_build()).short());
+    let frozen = || stage.cluster.with_role(Role::Aggregator).take(2);
+    frozen().for_each(|node| node.pause());
+    let mut upgrade = stage.site.start("upgrade new --commit two --now");
+    upgrade.wait_for("Waiting for most nodes");
+    let adding = stage.begin("group add --weight 7 --now");
+    frozen().for_each(|node| node.resume());
+    stage.finish(adding);
     stage.finish(upgrade);
-    let (list, new) = (stage.site.ok("group list"), Hash::of(&new_build()).short());
-    for row in ["0 draining", &format!("1 ready 3 {new}"), "2 draining", &format!("3 ready 3 {new}")] {
-        assert!(has_row(&list, row), "{list}");
-    }
     let noon = Day(DAY.0 + 2).slots().start.plus(12).time();
     ClockPlan::starting_now(noon, 10.0).write(stage.site.path("clock.json")).unwrap();
-    stage.wait_for("group list", &format!("1 serving 3 {new} 50"));
-    stage.wait_for("group list", &format!("3 serving 3 {new} 7"));
+    stage.wait_for("group list", &format!("0 serving 3 {new} 50"));
+    stage.wait_for("group list", &format!("1 serving 3 {new} 7"));
+    eventually(|| {
+        stage.site.run("status").and_then(|it| (it.matches(&new).count() == 6).then_some(()).ok_or(it))
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -90,28 +93,8 @@ async fn op9_a_hurried_upgrade_after_a_drain_leaves_every_phone_a_group() {
     let stage = Stage::serving(2);
     stage.wait_for("group list", "1 serving");
     stage.site.ok("group drain 0");
-    stage.finish(stage.begin("upgrade new --commit two --now"));
+    stage.finish(stage.site.start("upgrade new --commit two --now"));
     assert_eq!(stage.survey().await.vacant_until(), None);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn rs40_with_tokens_one_hurried_drain_closes_a_dead_groups_coming_slots() {
-    let stage = Stage::serving(2);
-    let (deployment, tomorrow) = (stage.site.deployment(), DAY.slots().end);
-    let closing = async || {
-        let mut log = protocol::Catalog::new(deployment.trust()?.into());
-        log.advance(deployment.ledger()?.follow(log.position().clone(), &log.trust().ledger).await?.0);
-        let key = log.keys().find(|key| key.group == GroupId(0) && key.slots.contains(tomorrow));
-        key.map(|key| log.closing(&key.public, tomorrow)).ok_or_else(|| anyhow::anyhow!("it has no key yet"))
-    };
-    assert_eq!(persist(async || closing().await).await, None);
-    stage.cluster.present().filter(|it| it.node().group == Some(GroupId(0))).for_each(|it| it.kill());
-    eventually(|| stage.site.run("group drain 0 --now"));
-    persist(async || {
-        anyhow::ensure!(closing().await? == Some(protocol::Closing::Unused), "tomorrow is still open");
-        Ok(())
-    })
-    .await;
 }
 
 #[test]
@@ -123,20 +106,9 @@ fn op40_the_only_group_that_runs_today_is_not_hurried_out_for_one_that_serves_la
 }
 
 #[test]
-fn op41_an_upgrade_does_not_drain_the_only_running_group_for_a_dead_successor() {
-    let stage = Stage::serving(1);
-    drop(stage.begin("upgrade new --commit two"));
-    stage.start_new_machines();
-    stage.wait_for("group list", "1 ready");
-    stage.cluster.present().filter(|it| it.node().group == Some(GroupId(1))).for_each(|it| it.kill());
-    let said = stage.site.run("upgrade new --commit two").unwrap_err();
-    assert!(said.contains("nowhere to upload"), "{said}");
-}
-
-#[test]
 fn a_command_that_waits_for_a_group_ends_when_that_group_is_drained() {
     let stage = Stage::serving(1);
-    for (group, line) in [(1, "upgrade new --commit two"), (2, "group add")] {
+    for (group, line) in [(1, "group add --weight 7"), (2, "group add")] {
         let mut waiting = stage.begin(line);
         stage.site.ok(&format!("group drain {group}"));
         assert!(
@@ -173,7 +145,7 @@ async fn a_group_whose_keys_await_the_witnesses_is_not_taken_for_finished() {
 async fn a_group_is_not_removed_by_a_log_that_may_be_behind() {
     let stage = Stage::serving(1);
     drop(stage.begin("group add"));
-    assert!(stage.site.ok("group drain 1").contains("can be stopped now"));
+    stage.call_off(1);
     let silent: Vec<_> = stage.cluster.with_role(Role::Witness).take(2).collect();
     silent.iter().for_each(|witness| witness.kill());
     let (mut remove, mut retire) = (stage.site.start("group remove 1"), stage.site.start("gateway retire"));
@@ -187,7 +159,7 @@ async fn a_group_is_not_removed_by_a_log_that_may_be_behind() {
 }
 
 #[test]
-fn an_upgrade_logs_only_a_program_and_makes_no_successor_for_one_that_never_served() {
+fn an_upgrade_logs_only_a_program_and_a_later_one_calls_it_off() {
     let stage = Stage::serving(1);
     let (new, tally) = (new_build(), fs::read(TALLY).unwrap());
     for wrong in [&b"a line of text\n"[..], &new[..new.len() / 2], &tally] {
@@ -196,12 +168,18 @@ fn an_upgrade_logs_only_a_program_and_makes_no_successor_for_one_that_never_serv
         assert!(!upgrade.ended().success() && upgrade.output().contains("Nothing was logged"));
     }
     fs::write(stage.site.path("wrong"), [&new[..], b"?"].concat()).unwrap();
-    drop(stage.begin("upgrade wrong --commit two"));
-    let _never_started = stage.cluster.follow_topology().unwrap();
-    let upgrade = stage.begin("upgrade new --commit two");
-    assert_eq!(stage.groups(), [0, 1, 2]);
+    stage.cluster.with_role(Role::Aggregator).for_each(|node| node.kill());
+    let mut mistaken = stage.site.start("upgrade wrong --commit two");
+    let wrong = Hash::of(&[&new[..], b"?"].concat()).to_string();
+    eventually(|| {
+        stage.site.run("config show --json").and_then(|all| all.contains(&wrong).then_some(()).ok_or(all))
+    });
+    let upgrade = stage.site.start("upgrade new --commit two");
+    assert!(!mistaken.ended().success() && mistaken.output().contains("called off"), "{}", mistaken.output());
+    stage.cluster.start_all().unwrap();
     stage.finish(upgrade);
-    stage.wait_for("group list", "1 finished");
+    assert_eq!(stage.groups(), [0]);
+    stage.wait_for("group list", &format!("0 serving 3 {}", Hash::of(&new).short()));
 }
 
 #[test]
@@ -224,14 +202,14 @@ fn an_upgrade_uses_the_token_that_it_is_given() {
     fs::write(stage.site.path("tally-local/admin/publisher.token"), "one-that-no-front-accepts-any-longer")
         .unwrap();
     eventually(|| stage.site.run(&format!("job list --token {}", token.trim())));
-    stage.finish(stage.begin(&format!("upgrade new --commit two --token {}", token.trim())));
+    stage.finish(stage.site.start(&format!("upgrade new --commit two --token {}", token.trim())));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upgrade_waits_for_as_many_endorsers_as_the_ledger_demands() {
     let parties = [1, 2, 3].map(|seed| Signer::new(&[seed; 32]));
     let keys = parties.iter().enumerate().map(|(at, it)| (format!("party-{at}"), it.key())).collect();
-    let stage = Stage::made(1, Some(Endorsers { quorum: 2, keys }));
+    let stage = Stage::made(Core::Segments, 1, Some(Endorsers { quorum: 2, keys }));
     let (site, deployment) = (&stage.site, stage.site.deployment());
     // As from step 2 of "Replace an endorser" until step 4, while `public/endorsers.toml` still says 2.
     stage.cluster.start_all().unwrap();
@@ -254,28 +232,24 @@ async fn an_upgrade_waits_for_as_many_endorsers_as_the_ledger_demands() {
     stage.wait_for("group list", "0 serving");
 
     endorse(&parties[..2], &[new]).await;
-    let upgrade = stage.begin("upgrade new --commit two");
-    stage.start_new_machines();
-    eventually(|| {
-        site.run("audit entries")
-            .and_then(|all| (all.matches("group 1, ").count() >= 2).then_some(()).ok_or(all))
-    });
-    assert_eq!(stage.survey().await.phase(GroupId(1)).await.unwrap(), Phase::Joining);
+    let upgrade = site.start("upgrade new --commit two");
+    stage.wait_for("status", &format!("it cannot run build {}:", Hash::of(&new_build()).short()));
+    stage.wait_for("group list", &format!("0 serving 3 {}", Hash::of(&old_build()).short()));
     endorse(&parties[2..], &[new]).await;
     stage.finish(upgrade);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_that_has_lost_its_disks_still_knows_that_a_first_group_was_removed() {
-    let stage = Stage::made(2, None);
-    stage
-        .cluster
-        .present()
-        .filter(|it| it.node().group != Some(GroupId(1)))
-        .for_each(|it| it.start().unwrap());
+    let stage = Stage::made(Core::Segments, 2, None);
+    stage.start_group(None);
     let ledger = stage.site.deployment().ledger().unwrap();
     persist(async || ledger.edit(|config| _ = config.drained.insert(GroupId(1))).await).await;
+    stage.start_group(Some(GroupId(0)));
     eventually(|| stage.site.run("build publish --commit one"));
+    stage.cluster.wait_for_offer(crate::site::PATIENCE).await.unwrap();
+    stage.wait_for("group remove 1", "group 1 may keep other groups' counts");
+    stage.call_off(1);
     eventually(|| stage.site.run("group remove 1"));
     stage.lose_the_disks();
     assert!(stage.site.ok("group drain 1").contains("removed already"));
@@ -295,7 +269,7 @@ fn a_group_that_is_added_while_role_tokens_are_rotated_accepts_both_sets() {
     stage.site.ok("role-tokens add");
     drop(stage.begin("group add"));
     let callers = |machine: &str| {
-        let path = stage.site.deployment().machine(machine).path().join("aggregator-host.json");
+        let path = stage.site.deployment().machine(machine).path().join("node.json");
         serde_json::from_slice::<serde_json::Value>(&fs::read(path).unwrap()).unwrap()["callers"].clone()
     };
     assert_eq!(callers("aggregator-1-1"), callers("aggregator-0-1"));
@@ -349,7 +323,7 @@ fn rotating_tokens_and_gateway_keys_keeps_what_was_set_on_a_machine() {
         let [installed, operators] = both(file).map(|it| read_toml::<toml::Table>(&it).unwrap());
         assert_eq!(installed, operators);
     }
-    let [installed, operators] = both("aggregator-0-1/aggregator-host.json")
+    let [installed, operators] = both("aggregator-0-1/node.json")
         .map(|it| serde_json::from_slice::<serde_json::Value>(&fs::read(it).unwrap()).unwrap());
     assert_eq!(installed, operators);
 
@@ -558,15 +532,16 @@ async fn short_requests_that_name_a_large_file_take_only_so_much_of_a_fronts_mem
 
 #[test]
 fn an_update_brings_a_machine_the_endorsements_of_its_own_chip_and_of_no_other() {
-    let (site, name) = (Site::initialised(), "aggregator-0-1");
+    let (stage, name) = (Stage::made(Core::Segments, 1, None), "aggregator-0-1");
+    let site = &stage.site;
     let source = site.deployment().machine(name);
     assert!(
         Command::new("cp").arg("-rT").arg(source.path()).arg(site.path(name)).status().unwrap().success()
     );
-    let path = site.path(name).join("aggregator-host.json");
+    let path = site.path(name).join("node.json");
     let read = || serde_json::from_slice::<serde_json::Value>(&fs::read(&path).unwrap()).unwrap();
     let mut expected = read();
-    expected["checkpoint_every_bytes"] = 12_345.into();
+    expected["reserve_bytes"] = 12_345.into();
     let mut before_admission = expected.clone();
     before_admission["chip_endorsements"] = serde_json::json!([]);
     fs::write(&path, before_admission.to_string()).unwrap();
@@ -574,7 +549,9 @@ fn an_update_brings_a_machine_the_endorsements_of_its_own_chip_and_of_no_other()
     site.ok(&update);
     assert!(read() == expected, "it lacks the endorsements, or has lost its setting");
 
-    site.ok(&format!("machine replace {name}"));
+    // A node's replacement is logged.
+    stage.start_group(None);
+    eventually(|| site.run(&format!("machine replace {name}")));
     site.fails(&update, "has another chip");
 }
 
@@ -589,8 +566,10 @@ fn a_replica_that_loses_its_disk_after_an_installation_runs_its_groups_build() {
     fs::remove_dir_all(data.with_file_name("")).unwrap();
     fs::write(site.path("installed"), new_build()).unwrap();
     let _up = site.start("up --aggregator installed");
-    let note = eventually(|| fs::read_to_string(data.with_extension("build")).map_err(|why| why.to_string()));
-    assert!(note.starts_with(&Hash::of(&old_build()).to_string()), "it runs another build than its group");
+    let kept =
+        |binary: Vec<u8>| fs::metadata(data.with_extension("builds").join(Hash::of(&binary).to_string()));
+    eventually(|| kept(old_build()).map_err(|why| why.to_string()));
+    assert!(kept(new_build()).is_err(), "it runs another build than its group");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -666,6 +645,7 @@ async fn a_copy_of_the_folder_misses_a_drained_group_until_that_is_removed() {
     });
     let refusal = old.begin_upgrade(new_build().into(), "two").await.unwrap_err();
     assert!(refusal.to_string().contains("topology lacks group 1"), "{refusal}");
+    stage.call_off(1);
     eventually(|| stage.site.run("group remove 1"));
     old.begin_upgrade(new_build().into(), "two").await.unwrap();
 }
@@ -684,11 +664,33 @@ async fn a_copy_of_the_folder_misses_a_group_that_only_the_log_still_knows() {
     assert!(refusal.to_string().contains("topology lacks group 1"), "{refusal}");
 }
 
+/// Its machines have not started, but any node may have given its shard a key.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_groups_number_is_not_given_again_after_the_ledgers_disks_are_lost_and_the_folder_restored() {
+    match add_a_group_before_and_after_a_restore(Core::Segments).await {
+        Ok(id) => assert_eq!(id, GroupId(2)),
+        Err(refusal) => assert!(refusal.to_string().contains("topology lacks group 1"), "{refusal}"),
+    }
+}
+
+/// Returns the second group's number.
+async fn add_a_group_before_and_after_a_restore(core: Core) -> anyhow::Result<GroupId> {
+    let stage = Stage::serving_on(core, 1);
+    drop(stage.survey_from_a_copy().await);
+    assert_eq!(stage.survey().await.add_group(&[], Default::default()).await.unwrap().id, GroupId(1));
+    stage.lose_the_disks();
+    stage.cluster.process("front-1").unwrap().start().unwrap();
+    eventually(|| stage.site.run("build publish --commit one"));
+    let restored = deployment::Deployment::open(stage.site.path("copy/tally-local")).unwrap();
+    let mut survey = persist(async || Survey::of(&restored).await).await;
+    Ok(survey.add_group(&[], Default::default()).await?.id)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_group_that_was_removed_holds_up_nothing_once_the_ledgers_disks_are_lost() {
     let stage = Stage::serving(1);
     drop(stage.begin("group add"));
-    stage.site.ok("group drain 1");
+    stage.call_off(1);
     eventually(|| stage.site.run("group remove 1"));
     stage.lose_the_disks();
     stage.cluster.process("front-1").unwrap().start().unwrap();
@@ -803,18 +805,6 @@ async fn a_revocation_is_acknowledged_only_once_it_would_outlive_the_ledgers_dis
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_request_for_a_particular_group_does_not_take_over_an_upgrades() {
-    let stage = Stage::serving(1);
-    drop(stage.begin("upgrade new --commit two"));
-    // Now its group is in the topology alone, as when the upgrade is killed just after it has written that.
-    let ledger = stage.site.deployment().ledger().unwrap();
-    persist(async || ledger.edit(|config| _ = config.document.groups.remove(&GroupId(1))).await).await;
-    stage.wait_for("group list", "0 serving");
-    let group = stage.survey().await.add_group(&[], "3".parse().unwrap()).await.unwrap();
-    assert_eq!((group.id, group.build), (GroupId(2), Some(Hash::of(&old_build()))));
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_group_keeps_its_weight_although_the_topology_does_not_name_it() {
     let stage = Stage::serving(1);
     drop(stage.begin("group add --weight 5"));
@@ -848,7 +838,7 @@ fn a_machine_whose_group_was_removed_can_be_updated_for_its_one_other_role() {
     for path in [site.path("installed/machine.toml"), source.join("machine.toml")] {
         edit(&path, |machine| {
             let port = machine.remove("ledger").unwrap();
-            machine.insert("witness".into(), port);
+            machine.insert("keeper".into(), port);
         });
     }
     site.ok("machine update tally-local/machines/server-c --dir installed");
@@ -856,20 +846,6 @@ fn a_machine_whose_group_was_removed_can_be_updated_for_its_one_other_role() {
         "machine update tally-local/machines/witness-1 --dir installed",
         "another machine or deployment",
     );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_groups_number_is_not_given_again_after_the_ledgers_disks_are_lost_and_the_folder_restored() {
-    let stage = Stage::serving(1);
-    drop(stage.survey_from_a_copy().await);
-    // Its machines have not started, so the log has no key of it.
-    assert_eq!(stage.survey().await.add_group(&[], Default::default()).await.unwrap().id, GroupId(1));
-    stage.lose_the_disks();
-    stage.cluster.process("front-1").unwrap().start().unwrap();
-    eventually(|| stage.site.run("build publish --commit one"));
-    let restored = deployment::Deployment::open(stage.site.path("copy/tally-local")).unwrap();
-    let mut survey = persist(async || Survey::of(&restored).await).await;
-    assert_eq!(survey.add_group(&[], Default::default()).await.unwrap().id, GroupId(2));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -953,7 +929,8 @@ fn a_deployment_starts_again_with_its_own_build_after_another_was_installed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_machine_that_refuses_for_a_full_disk_is_not_taken_for_lost() {
-    let (site, name) = (Site::initialised(), "aggregator-0-1");
+    let (Stage { cluster, site }, name) = (&Stage::serving(1), "aggregator-0-1");
+    cluster.process(name).unwrap().kill();
     let listener = transport::listen(&site.node(name).address(deployment::Service::Status)).await.unwrap();
     let refuse = axum::Router::new().fallback(async || Problem::unavailable("disk_full", "its disk is full"));
     let identity = site.deployment().identity(&site.node(name)).unwrap();
@@ -1004,13 +981,13 @@ impl Stage {
     }
 
     /// Nothing is started. The file `new` is another build.
-    fn made(groups: u8, endorsers: Option<Endorsers>) -> Self {
+    fn made(core: Core, groups: u8, endorsers: Option<Endorsers>) -> Self {
         let site = Site::empty();
         ClockPlan::starting_now(DAY.slots().start.plus(1).time(), 1.0)
             .write(site.path("clock.json"))
             .unwrap();
         fs::write(site.path("new"), new_build()).unwrap();
-        let shape = Shape { groups, tokens: true, ..Shape::default() };
+        let shape = Shape { core, groups, tokens: true, ..Shape::default() };
         let topology = Topology { endorsers, ..Topology::local(shape, &site.loopback.address()) };
         let options =
             Options { no_noise_jobs: true, clock_plan: Some(site.path("clock.json")), ..Options::default() };
@@ -1019,10 +996,15 @@ impl Stage {
     }
 
     fn serving(groups: u8) -> Self {
-        let stage = Self::made(groups, None);
+        Self::serving_on(Core::Segments, groups)
+    }
+
+    fn serving_on(core: Core, groups: u8) -> Self {
+        let stage = Self::made(core, groups, None);
         stage.cluster.start_all().unwrap();
         eventually(|| stage.site.run("build publish --commit one"));
         (0..groups).for_each(|group| stage.wait_for("group list", &format!("{group} serving")));
+        until_started(&stage.cluster);
         stage
     }
 
@@ -1078,10 +1060,7 @@ impl Stage {
 
     #[track_caller]
     fn wait_for(&self, line: &str, words: &str) {
-        eventually(|| {
-            let said = self.site.run(line).unwrap_or_else(|complaint| complaint);
-            has_row(&said, words).then_some(()).ok_or(said)
-        });
+        self.site.wait_for_row(line, words);
     }
 
     /// Returns once the command waits for machines.
@@ -1089,6 +1068,20 @@ impl Stage {
         let mut command = self.site.start(line);
         command.wait_for("Waiting for them");
         command
+    }
+
+    /// Drains a group whose machines never started, and lets the days pass for which other nodes have given it keys.
+    fn call_off(&self, group: u32) {
+        self.site.ok(&format!("group drain {group}"));
+        self.site.ok(&format!("machine lost aggregator-{group}-1 aggregator-{group}-2 aggregator-{group}-3"));
+        let noon = Day(DAY.0 + 2).slots().start.plus(12).time();
+        ClockPlan::starting_now(noon, 1.0).write(self.site.path("clock.json")).unwrap();
+        self.wait_for("group list", &format!("{group} finished"));
+    }
+
+    /// With `None`, all but the nodes. Any node would at once give every configured shard its keys for two days.
+    fn start_group(&self, group: Option<GroupId>) {
+        self.cluster.present().filter(|it| it.node().group == group).for_each(|it| it.start().unwrap());
     }
 
     fn start_new_machines(&self) {

@@ -113,12 +113,9 @@ async fn every_node_gives_what_the_alerts_read_to_a_token_that_can_do_no_more() 
         let words = text.split(|c: char| !c.is_alphanumeric() && c != '_');
         words.filter(|word| word.starts_with("tally_") && !word.ends_with('_')).map(str::to_owned).collect()
     };
-    let (wanted, given) = (words(&(read("deploy/alerts.yml") + &manual)), words(&pages));
-    // The first exists only while a disk is full, which `outages` brings about. The others are nodes', whose own tests read them.
-    assert_eq!(
-        wanted.difference(&given).collect::<Vec<_>>(),
-        ["tally_disk_full", "tally_last_hour_uploads", "tally_serving"]
-    );
+    let wanted = words(&[read("deploy/alerts.yml"), read("deploy/dashboard.json"), manual].concat());
+    // Only Raft groups give that one.
+    assert_eq!(Vec::from_iter(wanted.difference(&words(&pages))), ["tally_counted_uploads_total"]);
 
     for process in cluster.processes().iter() {
         let log = fs::read_to_string(process.log_path()).unwrap();
@@ -126,7 +123,7 @@ async fn every_node_gives_what_the_alerts_read_to_a_token_that_can_do_no_more() 
         assert!(!log.is_empty() && log.lines().all(is_logfmt), "{log}");
     }
 
-    // A replica without a quorum is alive, and not ready.
+    // A node without a quorum is alive, and not ready.
     ["aggregator-0-1", "aggregator-0-2"].iter().for_each(|name| cluster.process(name).unwrap().kill());
     until_answers(&site.node("aggregator-0-3"), "/readyz", StatusCode::SERVICE_UNAVAILABLE).await;
     until_answers(&site.node("aggregator-0-3"), "/livez", StatusCode::OK).await;

@@ -63,7 +63,8 @@ fn a_cluster_stops_at_ctrl_c_and_starts_again_with_its_data() {
         status.contains(&build["Build ".len()..][..8]),
         "aggregators run the build that was logged: {status}"
     );
-    assert_eq!(status.lines().filter(|line| line.split_whitespace().nth(1) == Some("leader")).count(), 2);
+    assert_eq!(status.lines().filter(|line| line.split_whitespace().nth(1) == Some("leader")).count(), 1);
+    assert!((1..=3).all(|number| has_row(&status, &format!("aggregator-0-{number} serving"))), "{status}");
     audit(&site);
 
     assert!(up.signal(Signal::INT).success(), "{}", up.output());

@@ -22,7 +22,7 @@ fn a_group_that_is_in_no_backup_is_rebuilt_and_its_slots_close() {
     stage.insist("build publish --commit abc123");
     stage.insist("group rebuild 1");
     stage.start_all();
-    for _ in 0..4 {
+    for _ in 0..12 {
         stage.skip_hours(18);
         stage.insist("status");
     }
@@ -52,7 +52,7 @@ fn a_backup_from_before_both_a_new_group_and_a_rotation_is_rotated_and_then_rebu
 
 #[test]
 fn op83_a_removed_triple_that_a_restore_brings_back_holds_up_no_giving_up() {
-    let stage = Stage::serving("--tokens off --core segments --groups 2");
+    let stage = Stage::serving("--tokens off --groups 2");
     stage.copy("tally-local", "backup");
     let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 1, releases = '1h', start = 'next hour') \
                COUNT(*) AS uploads FROM check_ins";
@@ -61,7 +61,7 @@ fn op83_a_removed_triple_that_a_restore_brings_back_holds_up_no_giving_up() {
     stage.skip_hours(8);
     stage.insist("status");
     stage.insist("group drain 0");
-    for _ in 0..4 {
+    for _ in 0..12 {
         stage.skip_hours(18);
         stage.insist("status");
     }
@@ -136,8 +136,22 @@ fn an_old_copy_of_the_folder_undoes_no_move() {
 }
 
 #[test]
-fn an_old_copy_of_the_folder_drops_no_mark_of_a_lost_machine() {
+fn an_old_copy_of_the_folder_brings_back_no_lost_node() {
     let (stage, elsewhere) = (Stage::serving(""), Loopback::reserve().unwrap());
+    stage.copy("tally-local", "backup");
+    let node = stage.cluster.process("aggregator-0-3").unwrap();
+    node.kill();
+    stage.insist("machine lost aggregator-0-3");
+    stage.site.ok(&format!("machine replace relay-1 --address {} --dir backup", elsewhere.address()));
+    node.start().unwrap();
+    stage.site.wait_for_row("status --dir backup", "tally machine replace aggregator-0-3");
+    let config = stage.runtime.block_on(stage.site.deployment().configuration()).unwrap();
+    assert_eq!(config.document.lost_nodes, [3].into());
+}
+
+#[test]
+fn an_old_copy_of_the_folder_drops_no_mark_of_a_raft_groups_lost_machine() {
+    let (stage, elsewhere) = (Stage::serving("--core raft"), Loopback::reserve().unwrap());
     stage.copy("tally-local", "backup");
     stage.cluster.process("aggregator-0-3").unwrap().kill();
     stage.insist("machine lost aggregator-0-3");

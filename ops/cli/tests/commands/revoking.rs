@@ -159,7 +159,7 @@ fn a_rotation_that_begins_again_from_any_copy_still_revokes_the_first_tokens() {
 }
 
 #[test]
-fn a_follower_that_missed_its_restart_and_sends_a_revoked_token_is_not_ready() {
+fn a_node_that_missed_its_restart_and_sends_a_revoked_token_is_not_ready() {
     let stage = Stage::serving("");
     stage.rotate("add");
     stage.insist("role-tokens switch");
@@ -171,7 +171,8 @@ fn a_follower_that_missed_its_restart_and_sends_a_revoked_token_is_not_ready() {
     stage.insist("role-tokens retire");
     crate::site::eventually(|| {
         let table = String::from_utf8_lossy(&stage.site.output("status").0).into_owned();
-        if table.contains("its own was rotated away") { Ok(()) } else { Err(table) }
+        let row = table.lines().find(|row| row.starts_with("aggregator-0-3"));
+        if row.is_some_and(|row| row.contains("was rotated away")) { Ok(()) } else { Err(table) }
     });
     assert!(!stage.is_ready("aggregator-0-3") && stage.site.run("status").is_err());
     stage.cluster.process("aggregator-0-3").unwrap().restart().unwrap();
@@ -231,7 +232,7 @@ fn a_node_with_an_old_file_and_no_log_does_so_too() {
 #[test]
 #[should_panic(expected = "it admits the revoked token")]
 fn known_issue_rs6_a_restored_machine_that_reaches_no_ledger_admits_revoked_tokens() {
-    let (stage, old) = rotated("raft");
+    let (stage, old) = rotated("segments");
     stage.cluster.with_role(Role::Ledger).for_each(|replica| replica.kill());
     restore_machine(&stage, SERVERS[1].0);
     assert!(!first_answer(&stage, &old, SERVERS[1]).is_empty(), "it admits the revoked token");

@@ -7,8 +7,8 @@ use deployment::{Binaries, Cluster, Role, Service, read_toml};
 use ledger_client::Visibility;
 use privacy::Fraction;
 use protocol::{
-    Build, Close, Closing, Day, Entry, GroupId, Hash, Model, PublicKey, ReleaseEntry, Slots, View, decode,
-    encode,
+    Build, Close, Closing, Day, Entry, Generation, GroupId, Hash, Model, PublicKey, ReleaseEntry, Slots,
+    View, Watermark, WatermarkEntry, decode, encode,
     service::{
         CHIP_PATH, GROUP_HEADER, KEYS_PATH, LOG_PATH, REMINDER_PATH, STATUS_PATH, UNPUBLISHED_PATH,
         UPLOADS_PATH,
@@ -64,7 +64,7 @@ impl Intruder {
             Front => from_config("front-1", Role::Front),
             Issuer => from_config("issuer-1", Role::Issuer),
             Aggregator => {
-                let host = read("tally-local/machines/aggregator-0-1/aggregator-host.json");
+                let host = read("tally-local/machines/aggregator-0-1/node.json");
                 serde_json::from_str::<serde_json::Value>(&host).unwrap()["token"]
                     .as_str()
                     .unwrap()
@@ -99,7 +99,7 @@ impl Intruder {
         let client = identity.client().with_token(token).with_header(GROUP_HEADER, 0);
         persist(async || {
             let answer = client.call(method.clone(), &address, path, body.clone().into(), PATIENCE).await?;
-            anyhow::ensure!(answer.status != StatusCode::SERVICE_UNAVAILABLE || path.ends_with("/lost"));
+            anyhow::ensure!(answer.status != StatusCode::SERVICE_UNAVAILABLE);
             Ok(answer.status)
         })
         .await
@@ -140,7 +140,7 @@ fn grant_a_role(config: &mut Configuration) {
 async fn cases(site: &Site) -> Vec<Case> {
     let (ledger, trust) = (site.deployment().ledger().unwrap(), site.deployment().trust().unwrap());
     let log = persist(async || ledger.follow(Default::default(), &trust.ledger).await).await.0;
-    let logged: Vec<Entry> = log.entries().iter().map(|entry| decode(entry).unwrap()).collect();
+    let logged: Vec<Entry> = log.entries().iter().filter_map(|entry| decode(entry).ok()).collect();
     let first = |is: fn(&Entry) -> bool| logged.iter().find(|entry| is(entry)).unwrap();
     let job = first(|entry| matches!(entry, Entry::Job(_)));
     let view: View = decode(&fetch(site, "/v1/view/0").await.unwrap()).unwrap();
@@ -165,6 +165,7 @@ async fn cases(site: &Site) -> Vec<Case> {
         access: Access::default(),
         schema: String::new(),
     };
+    let watermark = Watermark { generation: Generation { number: 1, nonce: 1 }, batches: 0 };
     let intruders = configuration::Group { hosts: vec!["intruder:1".into()], ..Default::default() };
     let blob = |method, path: String, allowed| Case { method, ..post(Ledger, &path, Vec::new(), allowed) };
 
@@ -183,7 +184,8 @@ async fn cases(site: &Site) -> Vec<Case> {
         post(Ledger, "/v1/entries/0/0", encode(&vec![encode(&close)]), &[Aggregator]),
         post(Ledger, "/v1/entries/0/0", encode(&vec![encode(&build)]), &[]),
         append(&[&release], &[Aggregator]),
-        append(&[first(|entry| matches!(entry, Entry::Watermark(_)))], &[Aggregator]),
+        append(&[&Entry::Watermark(WatermarkEntry { group: GroupId(9), watermark })], &[Aggregator]),
+        post(Ledger, ledger_client::SEGMENTS_PATH, Vec::new(), &[Aggregator]),
         append(&[first(|entry| matches!(entry, Entry::Key(_)))], &[]),
         append(&[&offer], &[]),
         append(&[job], &[]),
@@ -212,7 +214,9 @@ async fn cases(site: &Site) -> Vec<Case> {
         get(Aggregator, CHIP_PATH, &[Ledger]),
         get(Aggregator, &format!("{LOG_PATH}/0"), &[Ledger]),
         get(Aggregator, UNPUBLISHED_PATH, &[Front]),
-        post(Aggregator, "/v1/machines/nobody/lost", Vec::new(), &[]),
+        get(Aggregator, "/v1/work", &[Aggregator]),
+        get(Aggregator, "/v1/puts", &[Aggregator]),
+        get(Aggregator, "/store/v1/1/files", &[Aggregator, Ledger]),
     ];
     for shelf in [Visibility::Public, Visibility::Private] {
         let path = format!("/v1/blobs/{}/{nothing}", shelf.name());

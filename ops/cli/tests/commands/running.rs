@@ -74,6 +74,17 @@ pub async fn open(cluster: &Cluster) {
     cluster.wait_for_offer(PATIENCE).await.unwrap();
 }
 
+/// Waits, from any thread, until every server is ready, and today's and tomorrow's offers have reached the fronts.
+pub fn until_started(cluster: &Cluster) {
+    let wait = async {
+        cluster.wait_for_offer(PATIENCE).await?;
+        cluster.wait_until_ready(PATIENCE).await?;
+        cluster.wait_until_planned(PATIENCE).await
+    };
+    let wait = || tokio::runtime::Runtime::new()?.block_on(wait);
+    std::thread::scope(|scope| scope.spawn(wait).join()).unwrap().unwrap();
+}
+
 /// Logs a model of each version.
 pub async fn grow(site: &Site, versions: Range<u32>) {
     let ledger = site.deployment().ledger().unwrap();

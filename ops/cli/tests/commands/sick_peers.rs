@@ -7,7 +7,7 @@ use crate::stage::{Stage, until_status_blames};
 #[test]
 fn phones_and_the_operator_go_round_the_first_replicas_when_those_have_retired_tokens() {
     let stage = Stage::serving("");
-    let backups = [("ledger-1", "ledger.toml"), ("aggregator-0-1", "aggregator-host.json")]
+    let backups = [("ledger-1", "ledger.toml"), ("aggregator-0-1", "node.json")]
         .map(|(name, file)| (name, file, fs::read_to_string(stage.file(name, file)).unwrap()));
     ["add", "switch", "retire"].into_iter().for_each(|step| stage.rotate(step));
     stage.insist("status");
@@ -34,7 +34,7 @@ fn a_front_that_cannot_ask_the_ledger_calls_no_token_wrong() {
 
 #[test]
 fn a_witness_that_can_write_no_watermark_is_not_ready() {
-    let stage = Stage::serving("");
+    let stage = Stage::serving("--core raft");
     let folder = stage.cluster.process("witness-2").unwrap().data_folder();
     fs::rename(folder.join("watermarks"), folder.join("gone")).unwrap();
     crate::site::eventually(|| {

@@ -43,8 +43,13 @@ impl Site {
     }
 
     pub fn initialised() -> Self {
+        Self::initialised_with("")
+    }
+
+    /// `options` are for `tally init`.
+    pub fn initialised_with(options: &str) -> Self {
         let site = Self::empty();
-        site.ok(&format!("init --address {}", site.loopback.address()));
+        site.ok(format!("init --address {} {options}", site.loopback.address()).trim());
         site
     }
 
@@ -87,6 +92,15 @@ impl Site {
     pub fn fails(&self, line: &str, advice: &str) {
         let complaint = self.run(line).expect_err(line);
         assert!(complaint.contains(advice), "tally {line} should say {advice:?}, but said: {complaint}");
+    }
+
+    /// Repeats the command until it says these `words` in a row, whether or not it succeeds.
+    #[track_caller]
+    pub fn wait_for_row(&self, line: &str, words: &str) -> String {
+        eventually(|| {
+            let said = self.run(line).unwrap_or_else(|complaint| complaint);
+            if has_row(&said, words) { Ok(said) } else { Err(said) }
+        })
     }
 
     /// The bytes that `tally` printed, and its exit status.

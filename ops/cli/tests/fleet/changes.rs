@@ -27,7 +27,7 @@ fn readers_by_build(run: &Run) -> BTreeMap<&str, BTreeSet<&str>> {
     builds
 }
 
-fn build_of(run: &Run, key: u32) -> &str {
+pub fn build_of(run: &Run, key: u32) -> &str {
     let build = run.events.iter().find_map(|event| match event {
         Event::Key(it) if it.key == key => Some(&it.build),
         _ => None,
@@ -204,24 +204,24 @@ fn a_model_and_the_build_before_an_upgrade_are_retired_while_leaders_die() {
 }
 
 #[test]
-fn a_build_that_is_still_serving_is_retired_while_the_ledgers_leaders_die() {
+fn a_build_is_retired_as_soon_as_another_serves_while_the_ledgers_leaders_die() {
     let kill = |at_s| format!(r#"{{ at_s = {at_s}, action = "kill", role = "ledger-leader", for_s = 1 }}"#);
     let faults = format!("fault = [{}]", [2, 6, 10, 14, 18].map(kill).join(", "));
     let run = run_while(&workload(&faults), "", |tally, folder| {
-        // Half an upgrade: both builds serve, and nothing but the retirement will drain the old one.
+        let groups: serde_json::Value = serde_json::from_str(&insist(tally, "group list --json")).unwrap();
+        assert_eq!(groups[0]["state"], "serving");
+        let retire = format!("build retire {}", groups[0]["build"].as_str().unwrap());
         let binary = fs::read(Binaries::beside(env!("CARGO_BIN_EXE_tally")).aggregator).unwrap();
         let deployment = Deployment::open(folder.join("kept/deployment")).unwrap();
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let mut survey = Survey::of(&deployment).await.unwrap();
-            let upgrade = survey.begin_upgrade([&binary[..], b"!"].concat().into(), "two").await.unwrap();
-            survey.wait_until_ready(&upgrade.new).await.unwrap();
+            let (mut survey, new) = (Survey::of(&deployment).await.unwrap(), [&binary[..], b"!"].concat());
+            survey.begin_upgrade(new.clone().into(), "two").await.unwrap();
+            assert!(tally(&retire).is_err(), "phones would have nowhere to upload");
+            survey.switch_shards(protocol::Hash::of(&new)).await.unwrap();
         });
-        let groups: serde_json::Value = serde_json::from_str(&insist(tally, "group list --json")).unwrap();
-        assert_eq!(groups[0]["state"], "serving");
-        insist(tally, &format!("build retire {}", groups[0]["build"].as_str().unwrap()));
+        insist(tally, &retire);
     });
     assert_eq!(run.victims().len(), 5);
-    // With both builds on offer, half of these would go to the old one.
     let builds: Vec<_> = run.sealed().map(|sealed| build_of(&run, sealed.key)).collect();
     assert!(!builds[builds.len() - 30..].contains(&builds[0]), "phones still use the retired build");
     assert_eq!(run.count("/releases/released"), run.sum("/releases"));

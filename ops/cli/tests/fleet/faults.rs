@@ -124,12 +124,16 @@ fn a_lost_majority_loses_windows_and_releases_nothing_wrong() {
 }
 
 #[test]
-fn two_voters_of_three_that_return_empty_lose_windows_though_one_disk_is_left() {
+fn two_nodes_of_three_that_return_empty_lose_windows_or_count_everything() {
+    wipe_two_of_three("").assert_it_lost_windows_or_counted_everything();
+}
+
+pub fn wipe_two_of_three(options: &str) -> Run {
     let fault =
         r#"{ at_s = 8, when = "settled", action = "wipe-disk", role = "aggregator", count = 2, for_s = 1 }"#;
-    let run = Run::of(&paced_until(8, fault), &plain_unless(""));
+    let run = Run::of(&paced_until(8, fault), &plain_unless(options));
     assert!(lost_a_majority(&run));
-    assert!(run.count("/releases/lost") > 0);
+    run
 }
 
 #[test]

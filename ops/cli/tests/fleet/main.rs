@@ -10,6 +10,7 @@ mod operator;
 mod outages;
 mod overtime;
 mod phones;
+mod raft;
 mod random;
 mod rollbacks;
 mod rolling;

@@ -25,28 +25,29 @@ async fn until_ready(process: &Process) {
 }
 
 #[tokio::test]
-async fn a_rolling_restart_refuses_no_check_in_and_needs_no_cold_start() {
+async fn a_rolling_restart_refuses_no_check_in() {
     // Two fronts and the relay.
-    roll("off", "", 3).await;
+    roll("--tokens off", "", 3).await;
 }
 
 #[tokio::test]
 async fn a_rolling_restart_with_tokens_lets_none_be_spent_or_fetched_twice() {
     // The issuer too.
-    let run = roll("on", r#"hostile = { rate = 8, kinds = ["replay"] }"#, 4).await;
-    for attack in ["spent-token/refused", "second-token/409"] {
+    let run = roll("--tokens on", r#"hostile = { rate = 8, kinds = ["replay"] }"#, 4).await;
+    // Nodes save both uploads with one token, and the judge has checked that only one counts.
+    for attack in ["spent-token/saved", "second-token/409"] {
         assert!(run.count(&format!("/hostile/{attack}")) > 0, "{}", run.report["hostile"]);
     }
 }
 
 /// Demands that no check-in is refused, that no group starts cold, and that `drains` servers leave nothing unanswered.
-async fn roll(tokens: &str, attacks: &str, drains: usize) -> Run {
+pub async fn roll(options: &str, attacks: &str, drains: usize) -> Run {
     let phases = format!("days = 0.25\ndrain_s = 10\nphase = [{{ duration_s = 30, rate = 60 }}]\n{attacks}");
     let folder = folder_with(&format!("{}\n{phases}", SMALL.replace("phones = 2000", "phones = 2400")));
     let (loopback, start_s) = (Loopback::reserve().unwrap(), platform::real_ms() / 1000 + SET_UP_S);
     for line in [
         format!(
-            "init --dir there --address {} --fronts 2 --tokens {tokens} --test-clock clock.json",
+            "init --dir there --address {} --fronts 2 {options} --test-clock clock.json",
             loopback.address()
         ),
         format!("fleet --workload w.toml --write-clock clock.json --start-at {start_s}"),

@@ -140,6 +140,16 @@ impl Run {
         checks.filter(|it| it.violations > 0).map(|it| (it.check, it.violations)).collect()
     }
 
+    /// For a run in which the one disk that is left may hold all that was saved.
+    pub fn assert_it_lost_windows_or_counted_everything(&self) {
+        let counted = &self.report["judgement"]["promises"][0]["checks"][0];
+        assert_eq!(counted["check"], "acknowledged-counted");
+        assert!(
+            self.count("/releases/lost") > 0
+                || counted["checked"].as_u64() >= Some(self.count("/acknowledged"))
+        );
+    }
+
     pub fn sealed(&self) -> impl Iterator<Item = &history::Sealed> {
         self.events
             .iter()

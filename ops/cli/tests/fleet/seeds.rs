@@ -38,12 +38,7 @@ fn seed_2003_with_tokens_through_a_relay() {
 fn a_group_that_loses_most_of_its_disks_says_so_or_counts_everything_and_carries_on() {
     let run = run("--random-faults 1001 --lose-majority");
     assert!(run.any(|event| matches!(event, Event::Fault(fault) if fault.majority_of_disks_lost)));
-    // One victim was wiped shortly before. If it is not yet a member again, the survivor holds all that was saved.
-    let counted = &run.report["judgement"]["promises"][0]["checks"][0];
-    assert_eq!(counted["check"], "acknowledged-counted");
-    assert!(
-        run.count("/releases/lost") > 0 || counted["checked"].as_u64() >= Some(run.count("/acknowledged"))
-    );
+    run.assert_it_lost_windows_or_counted_everything();
     let last = run.jobs().next().unwrap().releases.last().unwrap().slots;
     assert!(run.any(|event| {
         matches!(event, Event::Asked(asked) if asked.slots == last && matches!(asked.reply, Reply::Released(_)))

@@ -43,7 +43,8 @@ fn three_fleets_with_tokens_are_judged_as_one_though_the_aggregators_are_killed(
         assert!(checks.iter().any(|it| it["check"] == name && it["checked"].as_u64() > Some(0)), "{name}");
     }
     let answered = |attack| reports.iter().any(|report| report.pointer(attack).is_some());
-    assert!(answered("/hostile/spent-token/refused") && answered("/hostile/second-token/409"));
+    // Nodes save both uploads with one token, and the judge has checked that only one counts.
+    assert!(answered("/hostile/spent-token/saved") && answered("/hostile/second-token/409"));
 }
 
 /// Returns the judgement, and each fleet's report.

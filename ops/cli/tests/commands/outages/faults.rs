@@ -1,4 +1,4 @@
-//! Each fault: how it is caused, how it should show, and how it is mended. `docs/operations.md` has the same list.
+//! Each fault: how it is caused, how it should show, and how it is mended.
 
 use std::{
     fs::{self, File},
