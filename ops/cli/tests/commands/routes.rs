@@ -217,9 +217,9 @@ async fn call(client: &Client, address: &str, method: &str, path: &str) -> anyho
     Ok(client.call(method.parse()?, address, path, Bytes::new(), PATIENCE).await?.status)
 }
 
-const WITH_RAFT: [(&str, &str); 8] = [
+const PORTS: [(&str, &str); 8] = [
     ("ledger", "ledger-1"),
-    ("host", "aggregator-0-1"),
+    ("node", "aggregator-0-1"),
     ("front", "front-1"),
     ("api", "front-1"),
     ("issuer", "issuer-1"),
@@ -239,12 +239,12 @@ async fn assert_the_table_holds(core: &str, ports: &[(&str, &str)]) {
 #[tokio::test(flavor = "multi_thread")]
 async fn every_route_admits_the_tokens_in_the_table_and_no_others() {
     for port in table().iter().flat_map(|route| route.ports.split(',')) {
-        assert!(port == "node" || WITH_RAFT.iter().any(|it| it.0 == port), "nothing probes {port}");
+        assert!(port == "host" || PORTS.iter().any(|it| it.0 == port), "nothing probes {port}");
     }
-    assert_the_table_holds("raft", &WITH_RAFT).await;
+    assert_the_table_holds("segments", &PORTS).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn so_does_every_route_of_a_node() {
-    assert_the_table_holds("segments", &[("node", "aggregator-0-1")]).await;
+async fn so_does_every_route_of_a_raft_host() {
+    assert_the_table_holds("raft", &[("host", "aggregator-0-1")]).await;
 }

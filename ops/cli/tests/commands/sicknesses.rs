@@ -272,7 +272,7 @@ fn file(stage: &Stage, process: &Process) -> PathBuf {
 
 #[test]
 fn rc4_a_front_starts_and_serves_on_a_disk_that_hangs() {
-    let ward = Ward::open(Core::Raft, false);
+    let ward = Ward::open(Core::Segments, false);
     ward.stage.cluster.process("front-2").unwrap().kill();
     ward.infect(ward.patient(Role::Front), StartOnHungDisk);
     ward.stage.check_in();

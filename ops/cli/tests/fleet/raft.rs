@@ -42,5 +42,6 @@ fn two_voters_of_three_that_return_empty_lose_windows_though_one_disk_is_left() 
 
 #[tokio::test]
 async fn a_rolling_restart_needs_no_cold_start() {
-    roll("--tokens off --core raft", "", 3).await;
+    let (_, logs) = roll("--tokens off --core raft", "", 3).await;
+    assert!(logs.contains("handed_over=\"true\"") && !logs.contains("generation 2"), "{logs}");
 }

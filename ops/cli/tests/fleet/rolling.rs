@@ -33,15 +33,15 @@ async fn a_rolling_restart_refuses_no_check_in() {
 #[tokio::test]
 async fn a_rolling_restart_with_tokens_lets_none_be_spent_or_fetched_twice() {
     // The issuer too.
-    let run = roll("--tokens on", r#"hostile = { rate = 8, kinds = ["replay"] }"#, 4).await;
+    let (run, _) = roll("--tokens on", r#"hostile = { rate = 8, kinds = ["replay"] }"#, 4).await;
     // Nodes save both uploads with one token, and the judge has checked that only one counts.
     for attack in ["spent-token/saved", "second-token/409"] {
         assert!(run.count(&format!("/hostile/{attack}")) > 0, "{}", run.report["hostile"]);
     }
 }
 
-/// Demands that no check-in is refused, that no group starts cold, and that `drains` servers leave nothing unanswered.
-pub async fn roll(options: &str, attacks: &str, drains: usize) -> Run {
+/// Demands that no check-in is refused, and that `drains` servers leave nothing unanswered. Also returns all their logs.
+pub async fn roll(options: &str, attacks: &str, drains: usize) -> (Run, String) {
     let phases = format!("days = 0.25\ndrain_s = 10\nphase = [{{ duration_s = 30, rate = 60 }}]\n{attacks}");
     let folder = folder_with(&format!("{}\n{phases}", SMALL.replace("phones = 2000", "phones = 2400")));
     let (loopback, start_s) = (Loopback::reserve().unwrap(), platform::real_ms() / 1000 + SET_UP_S);
@@ -73,7 +73,6 @@ pub async fn roll(options: &str, attacks: &str, drains: usize) -> Run {
     assert_eq!(run.count("/acknowledged"), run.count("/offered"));
     let logs: String =
         cluster.processes().iter().map(|it| fs::read_to_string(it.log_path()).unwrap()).collect();
-    assert!(logs.contains("handed_over=\"true\"") && !logs.contains("generation 2"), "{logs}");
     assert_eq!(logs.matches("message=\"drained\" unanswered=\"0\"").count(), drains);
-    run
+    (run, logs)
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use deployment::{Binaries, Cluster, Link, Options, Process, Role, Shape, Topology, init};
+use deployment::{Binaries, Cluster, Core, Link, Options, Process, Role, Shape, Topology, init};
 use fleet::Links;
 use platform::{ClockPlan, real_ms};
 use tokio::{
@@ -53,6 +53,10 @@ pub struct Phones {
 impl Stage {
     /// With `small_disks`, each witness and each aggregator has a file system of its own.
     pub async fn start(small_disks: bool) -> Self {
+        Self::on(core(), small_disks).await
+    }
+
+    pub async fn on(core: Core, small_disks: bool) -> Self {
         let (site, mut links) = (Site::empty(), Links::default());
         let clocks = ["clock.json", WITNESSES_CLOCK].map(|name| site.path(name));
         clocks.iter().for_each(|clock| ClockPlan::default().write(clock).unwrap());
@@ -64,7 +68,7 @@ impl Stage {
             }
         };
         let topology = Topology::local(
-            Shape { tokens: true, relays: 1, core: core(), ..Shape::default() },
+            Shape { tokens: true, relays: 1, core, ..Shape::default() },
             &site.loopback.address(),
         );
         let options =
