@@ -1,12 +1,15 @@
 //! Which of an offer's jobs a phone answers, and how long it takes over them. All of it is public: it is settled from the
 //! offer and the app's settings, before the phone looks at anything that it recorded.
 
-use std::time::Duration;
+use std::{borrow::Cow, time::Duration};
 
 use protocol::{CheckedJob, Slot};
 use question::{CHECK_INS, Question};
 
-use crate::{Config, Excess, Tariff, pace::counting_time, reading::Verified, rows::Cursor, state::State};
+use crate::{
+    Config, Excess, Tariff, clamping::clamped, pace::counting_time, reading::Verified, rows::Cursor,
+    state::State,
+};
 
 /// The work of one upload.
 pub(crate) struct Agenda<'a> {
@@ -33,7 +36,8 @@ pub(crate) struct Answered<'a> {
     /// The number of its section in the record.
     pub section: usize,
     pub job: &'a CheckedJob,
-    pub question: &'a Question,
+    /// As the app [counts](crate::clamping) it.
+    pub question: Cow<'a, Question>,
     pub cursor: Cursor,
     pub reads_domains: bool,
     pub least_schema: u32,
@@ -80,7 +84,9 @@ impl<'a> Agenda<'a> {
                     item: items.len(),
                     section,
                     job,
-                    question,
+                    question: config.schema().map_or(Cow::Borrowed(question), |it| {
+                        Cow::Owned(clamped(question, &job.counters, it))
+                    }),
                     cursor: Cursor::of(question, job, config),
                     reads_domains,
                     least_schema: least_schema(job, question, config, state),

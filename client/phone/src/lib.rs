@@ -36,6 +36,7 @@ mod cache;
 mod change;
 mod change_log;
 mod check_in;
+mod clamping;
 mod config;
 mod count;
 pub mod coverage;

@@ -1,7 +1,8 @@
 //! Checking what the app records against the deployment's schema.
 //!
 //! Jobs leave out a row whose value they do not know, or that lacks a column that they use. Nobody can see that
-//! happen, since nobody sees a phone's counts. So a mistake has to be refused here, when the row is recorded.
+//! happen, since nobody sees a phone's counts. So a mistake has to be reported here, when the row is recorded.
+//! An integer beyond its range is reported too, but it is kept: to drop it would hide just the slowest scans.
 
 use question::{CHECK_INS, Value, domain_name};
 
@@ -49,15 +50,21 @@ impl Schema {
         check(self.columns(CHECK_INS).filter(|column| !column.is_built_in()), given, None)
     }
 
-    /// As much of a description as the schema allows, though that may lack required columns.
+    /// As much of a description as can be kept, though that may lack required columns.
     pub fn allowed_description(&self, given: &[(String, Value)]) -> Columns {
-        given.iter().filter(|(name, value)| self.may_describe(name, value) == Some(true)).cloned().collect()
+        let is_kept = |(name, value): &&(String, Value)| {
+            self.described(name).is_some_and(|column| column.values.number(value).is_some())
+        };
+        given.iter().filter(is_kept).cloned().collect()
     }
 
     /// Whether the phone's column `name` may hold `value`. `None` if the app gives no such column.
     pub fn may_describe(&self, name: &str, value: &Value) -> Option<bool> {
-        let column = self.columns(CHECK_INS).find(|column| column.name == name && !column.is_built_in())?;
-        Some(allows(&column.values, value))
+        Some(allows(&self.described(name)?.values, value))
+    }
+
+    fn described(&self, name: &str) -> Option<&Column> {
+        self.columns(CHECK_INS).find(|column| column.name == name && !column.is_built_in())
     }
 
     /// As [`check_description`](Self::check_description), for an event in `table`, which takes from the phone's `description` any column that it is not given.
@@ -72,8 +79,8 @@ impl Schema {
         check(self.columns(table).filter(|column| !column.is_built_in()), given, Some(description))
     }
 
-    /// As [`check_event`](Self::check_event), but the row goes without whatever the schema does not allow, since a count of
-    /// rows is right only if it has them all. `None` if there is no such table.
+    /// As [`check_event`](Self::check_event), but the row goes without the columns and names that the schema lacks, since a count of
+    /// rows is right only if it has them all. It keeps any integer in a column of integers. `None` if there is no such table.
     pub fn allowed_event(
         &self,
         table: &str,
@@ -86,7 +93,9 @@ impl Schema {
             let own = given.iter().find_map(|(name, value)| (*name == column.name).then_some(value));
             match (&column.values, own.or(description.get(&column.name))) {
                 (Values::Domains, Some(Value::Name(link))) => row.domain(&column.name, link),
-                (values, Some(value)) if allows(values, value) => row.with(&column.name, value.clone()),
+                (values, Some(value)) if values.number(value).is_some() => {
+                    row.with(&column.name, value.clone())
+                }
                 _ => row,
             }
         }))

@@ -22,7 +22,7 @@ pub enum Value {
     },
     /// Such as a model's version.
     Integer {
-        /// Within the schema's range.
+        /// One that is beyond the schema's range is kept, and counted among the recording errors.
         integer: i64,
     },
 }
@@ -51,7 +51,7 @@ pub struct Row {
 impl Tally {
     /// Sets the columns that describe the phone, such as its region. Later events take any that they lack.
     /// A description that the schema does not allow is counted among the recording errors, and the columns that it got wrong
-    /// are unknown until the next.
+    /// are unknown until the next. An integer is kept even beyond its range.
     pub fn describe(&self, columns: HashMap<String, Value>) {
         let given = to_pairs(columns);
         self.enqueue("the phone's description", |_| {
@@ -62,7 +62,8 @@ impl Tally {
     }
 
     /// Keeps a warning for the next upload, and returns a number for it that never leaves the phone.
-    /// A row that the schema does not allow is counted among the recording errors. It is kept without its wrong columns.
+    /// A row that the schema does not allow is counted among the recording errors. It is kept without its wrong columns,
+    /// but with any integer that is only beyond its range.
     pub fn record_warning(&self, columns: HashMap<String, Value>) -> u64 {
         self.record(WARNINGS, columns).0
     }

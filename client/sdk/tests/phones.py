@@ -238,11 +238,11 @@ class Phones(unittest.TestCase):
         ]:
             tally.describe(columns(PHONE | {"region": "BR"}))
             refuses(call, row | mistake, words)
-        # Each row is kept without its wrong column, and the errors go with the process.
+        # Each row is kept, without its wrong column unless that is an integer, and the errors go with the process.
         del tally, call
         tally = opened(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         whole = PHONE | WARNING | {"region": "BR"}
-        lacking = [{}, {"model_version": None}, {"model_version": None}, {"sender": None}, {"link_category": None}]
+        lacking = [{}, {"model_version": 17}, {"model_version": None}, {"sender": None}, {"link_category": None}]
         rows = tally.test_rows("warnings")
         self.assertEqual([row.columns for row in rows], [columns(WARNING)] + [columns(whole | it) for it in lacking])
         self.assertEqual({row.action for row in rows}, {None})

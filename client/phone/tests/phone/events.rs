@@ -233,8 +233,8 @@ fn a_job_that_only_groups_is_marked_if_an_old_app_is_missing_from_its_cohort() {
         phone.describe(description).unwrap();
         world.collect(&mut phone)[0].len()
     });
-    assert_eq!(cohorts, [0, 0, 1]);
-    assert_eq!(caveats, [query::Caveat::OlderApps], "the cohort has one of its three phones");
+    assert_eq!(cohorts, [0, 1, 1]);
+    assert_eq!(caveats, [query::Caveat::OlderApps], "the cohort has two of its three phones");
 }
 
 /// And for a table: a phone scans links whether or not its app can record that.
@@ -298,7 +298,7 @@ fn an_old_app_is_in_the_denominator_of_the_share_of_phones_with_a_newer_version(
     }
 }
 
-/// An app cannot give a number beyond its own range, so a phone with much memory leaves that column unknown.
+/// The SDKs of earlier releases drop a number beyond their own range, so a phone with much memory leaves that column unknown.
 #[test]
 fn the_caveat_says_that_an_old_app_may_be_counted_without_its_new_value() {
     let [old, new] = [8, 16].map(|most| {

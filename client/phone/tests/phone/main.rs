@@ -5,6 +5,7 @@ mod attacks;
 mod carrying;
 mod change_log;
 mod chips;
+mod clamping;
 mod counting;
 mod coverage;
 mod crashes;

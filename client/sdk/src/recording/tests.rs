@@ -313,7 +313,7 @@ fn a_refused_row_is_counted_and_fails_the_apps_test() {
     (0..500).for_each(|number| tally.record_event(format!("table_{number}"), HashMap::new()));
     assert!(errors(&tally).len() < 200 && errors(&tally).iter().map(|(_, count)| count).sum::<u64>() == 502);
     drop(tally);
-    assert_eq!(scores(&handset.open()), [NO_SCORE, NO_SCORE, 5]);
+    assert_eq!(scores(&handset.open()), [4, 10, 5]);
 }
 
 #[test]
@@ -520,7 +520,7 @@ fn a_refused_description_does_not_leave_later_rows_with_the_old_one() {
     let handset = Handset::new();
     let tally = handset.open();
     describe(&tally, "PT");
-    tally.describe(columns("model_version=17 app_version=6 platform=ios language=pt region=BR"));
+    tally.describe(columns("model_version=new app_version=6 platform=ios language=pt region=BR"));
     warn(&tally, 5);
     drop(tally);
     let tally = handset.open();
@@ -544,14 +544,14 @@ fn a_phone_that_the_schema_cannot_describe_keeps_its_rows_without_the_unknown_co
     let handset = Handset::new();
     let tally = handset.open();
     warn(&tally, 5);
-    tally.describe(columns("model_version=17 app_version=6 platform=ios language=pt region=BR"));
+    tally.describe(columns("model_version=new app_version=6 platform=ios language=pt region=BR"));
     warn(&tally, 6);
-    tally.record_warning(columns("model_version=17 link_category=download sender=group score=7"));
+    tally.record_warning(columns("model_version=new link_category=download sender=group score=7"));
     // The row's own column is wrong.
-    warn(&tally, 99);
+    tally.record_warning(columns("link_category=download sender=group score=high"));
     // This one must not be given the description's version.
     describe(&tally, "PT");
-    tally.record_warning(columns("model_version=17 link_category=download sender=group score=8"));
+    tally.record_warning(columns("model_version=new link_category=download sender=group score=8"));
     assert_eq!(errors(&tally).iter().map(|it| it.1).sum::<u64>(), 6);
     drop(tally);
 
@@ -562,7 +562,7 @@ fn a_phone_that_the_schema_cannot_describe_keeps_its_rows_without_the_unknown_co
     assert_eq!(rows[2].columns["region"], Value::Name { name: "BR".into() });
 }
 
-/// A newer model may give a score that an old app's schema lacks. A plain count has no caveat, so it must have the row.
+/// A newer model may give a value that an old app's schema lacks. A plain count has no caveat, so it must have the row.
 #[test]
 fn a_row_is_kept_without_the_columns_that_the_schema_does_not_allow() {
     let handset = Handset::new();
@@ -570,12 +570,12 @@ fn a_row_is_kept_without_the_columns_that_the_schema_does_not_allow() {
     describe(&tally, "PT");
     let phone = "app_version=6 platform=ios language=pt region=PT link_category=download";
     let cases = [
-        ("sender=group score=10", "model_version=2 sender=group"),
+        ("sender=group score=10", "model_version=2 sender=group score=10"),
         ("sender=robot score=7", "model_version=2 score=7"),
         ("sender=group", "model_version=2 sender=group"),
         ("sender=group score=7 colour=red action=blocked", "model_version=2 sender=group score=7"),
         // It must not be given the description's version.
-        ("sender=group score=7 model_version=17", "sender=group score=7"),
+        ("sender=group score=7 model_version=new", "sender=group score=7"),
     ];
     let record = |given| tally.record_warning(columns(&format!("link_category=download {given}")));
     tally.record_action(cases.map(|(given, _)| record(given))[0], Action::Trusted);

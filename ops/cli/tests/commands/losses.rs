@@ -72,7 +72,7 @@ async fn play(jobs: &[(&str, &str, &str)], grown: Option<&str>, crowds: &[Crowd<
 /// Each job has two regions whose true counts differ. It reads the same in both, and so does coverage.
 #[tokio::test(flavor = "multi_thread")]
 async fn two_fleets_with_different_truths_give_the_same_releases() {
-    let grown = Schema::EXAMPLE.replace("from = 5\n", "from = 4\n").replace(r#""ios""#, r#""ios", "web""#);
+    let grown = Schema::EXAMPLE.replace(r#""ios""#, r#""ios", "web""#);
     let (bounded, count) = ("max_groups_contributed = 1", "region, COUNT(*) FROM warnings GROUP BY 1");
     let (android, web) =
         (Crowd { platform: "android", ..PLAIN }, Crowd { own: &grown, platform: "web", ..PLAIN });
@@ -92,13 +92,6 @@ async fn two_fleets_with_different_truths_give_the_same_releases() {
             "region, platform, COUNT(*) FROM warnings GROUP BY 1, 2",
             web,
             [("PH", &[(1, 5)]), ("DE", &[(1, 5); 2])],
-        ),
-        (
-            "an25",
-            "days = 2",
-            "region, COUNT(*), COUNTIF(score < 7) FROM warnings GROUP BY 1",
-            PLAIN,
-            [("GB", &[(1, 4)]), ("PK", &[(1, 10)])],
         ),
     ];
     let crowds = cases.iter().flat_map(|&(.., like, pair)| {
@@ -154,8 +147,7 @@ async fn known_issue_an2_kd31_jn28_a_running_job_counts_a_value_that_the_schema_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it reads 3.")]
-async fn known_issue_an25_an_old_app_counts_a_value_that_its_schema_lacks() {
+async fn an25_an_old_app_counts_a_value_that_its_schema_lacks() {
     let grown = Schema::EXAMPLE.replace("from = 5\n", "from = 4\n");
     let crowds = [&grown, Schema::EXAMPLE].map(|own| Crowd { own, warnings: &[(1, 4)], ..PLAIN });
     assert_counts(total("days = 2", "COUNTIF(score < 7) FROM warnings", Some(&grown), &crowds).await, 6);
