@@ -6,11 +6,14 @@ use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
 use http::{HeaderMap, HeaderValue, Request, StatusCode, header::AUTHORIZATION};
 use platform::Seed;
+use protocol::{Day, Slot};
 use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
 use serde::{Deserialize, Serialize};
 use transport::{BearerToken, Bytes, Client, Problem};
 
 const ACCOUNT_PATH: &str = "/v1/account";
+/// The header in which the service gives [`Account::handset_replaced`], in Unix seconds.
+const HANDSET_REPLACED: &str = "tally-handset-replaced";
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ANSWER_BYTES: usize = 4096;
 
@@ -25,7 +28,8 @@ pub enum Accounts {
     },
     /// A service answers `GET /v1/account`, which carries the phone's `Authorization` header. 200 and a body that is
     /// always the same for one account, and never for two, grants the token. 401 or 403 refuses it. After anything
-    /// else the phone is told to try later.
+    /// else the phone is told to try later. With 200, the header `Tally-Handset-Replaced` may say when this handset took
+    /// the place of the account's last one. It then need not wait for the tokens that the last one fetched to run out.
     Service {
         /// As `host:port`.
         address: String,
@@ -39,6 +43,14 @@ impl Accounts {
     pub fn hash(&self, revision: u32) -> protocol::Hash {
         protocol::Hash::of(&protocol::encode(&("tally issuer accounts", self, revision)))
     }
+}
+
+/// Whose a credential is.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Account {
+    pub name: Bytes,
+    /// The day on which the handset that shows it took the place of the account's last one, if the service says so.
+    pub handset_replaced: Option<Day>,
 }
 
 /// [`Accounts`], ready to be asked.
@@ -79,10 +91,12 @@ impl Doorman {
     }
 
     /// The account whose credential is in `headers`.
-    pub async fn account(&self, headers: &HeaderMap) -> Result<Bytes, Problem> {
+    pub async fn account(&self, headers: &HeaderMap) -> Result<Account, Problem> {
         let shown = headers.get(AUTHORIZATION).ok_or_else(unknown)?;
         match self {
-            Self::Signed(seed) => signed_account(seed, shown).ok_or_else(unknown),
+            Self::Signed(seed) => signed_account(seed, shown)
+                .map(|name| Account { name, handset_replaced: None })
+                .ok_or_else(unknown),
             Self::Service { client, address, failure } => {
                 let verdict = ask(client, address, shown).await;
                 *failure.lock().expect("no holder panics") = verdict.as_ref().err().cloned();
@@ -107,15 +121,25 @@ fn signed_account(seed: &Seed, shown: &HeaderValue) -> Option<Bytes> {
 
 /// The account, or `None` if the credential is refused. What the service says in refusing may name the account, so none
 /// of it is passed on.
-async fn ask(client: &Client, address: &str, shown: &HeaderValue) -> Result<Option<Bytes>, String> {
+async fn ask(client: &Client, address: &str, shown: &HeaderValue) -> Result<Option<Account>, String> {
     let request = Request::get(ACCOUNT_PATH).header(AUTHORIZATION, shown).body(Bytes::new());
     let Ok(request) = request else { return Ok(None) };
     let answer = client.send(address, request, SERVICE_TIMEOUT).await.map_err(|error| error.to_string())?;
     match answer.status {
-        StatusCode::OK if !answer.body.is_empty() => Ok(Some(answer.body)),
+        StatusCode::OK if !answer.body.is_empty() => {
+            let handset_replaced = answer.headers.get(HANDSET_REPLACED).map(day_of).transpose()?;
+            Ok(Some(Account { name: answer.body, handset_replaced }))
+        }
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(None),
         status => Err(format!("{address} answers {status}, and names no account")),
     }
+}
+
+/// A time in milliseconds does not fit, and so is not taken for one in the far future.
+fn day_of(time: &HeaderValue) -> Result<Day, String> {
+    let seconds = time.to_str().ok().and_then(|it| it.parse::<u32>().ok());
+    let seconds = seconds.ok_or("its header `Tally-Handset-Replaced` is not a time in whole Unix seconds")?;
+    Ok(Slot::at(seconds.into()).day())
 }
 
 fn is_on_this_machine(address: &str) -> bool {
@@ -156,9 +180,40 @@ mod tests {
     use super::*;
 
     async fn account(doorman: &Doorman, credential: &str) -> Result<Bytes, u16> {
-        let headers =
-            HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {credential}").parse().unwrap())]);
-        doorman.account(&headers).await.map_err(|problem| problem.status.as_u16())
+        doorman
+            .account(&showing(credential))
+            .await
+            .map(|it| it.name)
+            .map_err(|problem| problem.status.as_u16())
+    }
+
+    fn showing(credential: &str) -> HeaderMap {
+        HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {credential}").parse().unwrap())])
+    }
+
+    #[tokio::test]
+    async fn a_service_says_when_a_handset_was_replaced_in_unix_seconds_or_gives_no_verdict() {
+        let answer = async |headers: HeaderMap| {
+            (
+                [(
+                    "Tally-Handset-Replaced",
+                    transport::shown_bearer(&headers[AUTHORIZATION]).unwrap().to_owned(),
+                )],
+                "zoe",
+            )
+        };
+        let listener = transport::listen("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(transport::serve(listener, Router::new().route(ACCOUNT_PATH, get(answer))));
+        let doorman = Doorman::new(Accounts::Service { address, ca_pem: None }).unwrap();
+        for (time, day) in [("1814399999", 20_999), ("1814400000", 21_000), ("0", 0)] {
+            let expected = Account { name: "zoe".into(), handset_replaced: Some(Day(day)) };
+            assert_eq!(doorman.account(&showing(time)).await.unwrap(), expected);
+        }
+        for time in ["1814400000000", "1814400000.5", "-1", "2027-07-01", "true"] {
+            assert_eq!(account(&doorman, time).await, Err(503), "{time}");
+            assert!(doorman.problem().unwrap().contains("Unix seconds"));
+        }
     }
 
     #[tokio::test]

@@ -55,6 +55,11 @@ pub fn days_published_ahead(length: RunLength) -> u32 {
     length.days_offered_ahead() + 5
 }
 
+/// A run is [open](Calendar::open_runs) from this many days before it begins.
+pub(crate) fn days_open_ahead(length: RunLength) -> u32 {
+    length.days_offered_ahead() + 1
+}
+
 impl Calendar {
     pub fn new(length: RunLength) -> Self {
         Self {
@@ -78,8 +83,7 @@ impl Calendar {
 
     /// The runs for which tokens are given now: those that today's and tomorrow's offers name, and yesterday's.
     pub fn open_runs(&self) -> Option<Vec<Day>> {
-        let ahead = self.length.days_offered_ahead() + 1;
-        self.today().map(|today| self.length.runs(days_around(today, ahead)).collect())
+        self.today().map(|today| self.length.runs(days_around(today, days_open_ahead(self.length))).collect())
     }
 
     pub fn key(&self, run: Day) -> Option<Arc<RunKey>> {

@@ -15,16 +15,17 @@ use serving::{Drain, Outcomes, RequestBody, Site, refusal};
 use tokio::{sync::Semaphore, time::timeout};
 use transport::{Bytes, Health, Metrics, Problem, read_body};
 
-use crate::{RunKey, accounts::Doorman, calendar::Calendar, clerk::Clerk};
+use crate::{RunKey, accounts::Doorman, calendar::Calendar, clerk::Clerk, line::Line};
 
 const DIRECTORY_PATH: &str = "/.well-known/private-token-issuer-directory";
 /// Requests that may be waiting for the account service or the disk.
 const MAX_WAITING: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const DISK_TIMEOUT: Duration = Duration::from_secs(5);
-/// A first token, the same again, the refusals that an operator should tell apart, and all others.
-const OUTCOMES: [&str; 8] = [
+/// A first token, one from the spare line, the same again, the refusals that an operator should tell apart, and all others.
+const OUTCOMES: [&str; 9] = [
     "issued",
+    "issued_to_new_handset",
     "repeated",
     "already_issued",
     "bad_credential",
@@ -75,13 +76,15 @@ impl Counter {
             return Err(Problem::unavailable("accounts_unavailable", detail));
         }
         let account = self.doorman.account(&head.headers).await?;
-        let entered = self.clerk.enter(run, key.fingerprint(&account, &request.blinded));
+        let line = Line::of(&account, run, self.calendar.length);
+        let entered = self.clerk.enter(run, key.fingerprint(line, &request.blinded));
         let outcome = match timeout(DISK_TIMEOUT, entered).await.ok().flatten().ok_or_else(overloaded)? {
+            (Use::First, _) if matches!(line, Line::Spare(_)) => "issued_to_new_handset",
             (Use::First, _) => "issued",
             (Use::Retry, _) => "repeated",
             (Use::Second, Some(check)) if key.was_checked_as(&request.blinded, check) => "repeated",
             (Use::Second, check) => {
-                let conflict = Conflict::new(check.map(|check| key.hint(&account, check)));
+                let conflict = Conflict::new(check.map(|check| key.hint(line, check)));
                 let mut response = respond("application/problem+json", "no-store", conflict.body().into());
                 *response.status_mut() = StatusCode::CONFLICT;
                 return Ok(("already_issued", response));

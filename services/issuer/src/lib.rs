@@ -10,6 +10,7 @@ mod clerk;
 mod config;
 mod copies;
 mod counter;
+mod line;
 mod register;
 mod rsa;
 mod run_key;

@@ -7,7 +7,10 @@ use platform::Seed;
 use protocol::{Day, IssuerKey, RSA_BYTES};
 use zeroize::Zeroizing;
 
-use crate::rsa::{Half, PrivateKey, is_suitable_prime};
+use crate::{
+    line::Line,
+    rsa::{Half, PrivateKey, is_suitable_prime},
+};
 
 /// The issuer's secrets for one run.
 pub struct RunKey {
@@ -42,14 +45,14 @@ impl RunKey {
     }
 
     /// What the register holds of a request. Without the seed it names nobody, and nobody can choose its place.
-    pub(crate) fn fingerprint(&self, account: &[u8], blinded: &[u8; RSA_BYTES]) -> Fingerprint {
-        let check = hint::check(&self.salt(account), blinded);
-        Fingerprint::from_hashes(keyed(&self.secret, b"account\n", account).as_ref(), &check)
+    pub(crate) fn fingerprint(&self, line: Line<'_>, blinded: &[u8; RSA_BYTES]) -> Fingerprint {
+        let check = hint::check(&self.salt(line), blinded);
+        Fingerprint::from_hashes(self.of_line(line, b"account\n").as_ref(), &check)
     }
 
-    /// For an account of which the register holds `check`.
-    pub(crate) fn hint(&self, account: &[u8], check: [u8; 5]) -> Hint {
-        Hint { salt: self.salt(account), check }
+    /// For a line in which the register holds `check`.
+    pub(crate) fn hint(&self, line: Line<'_>, check: [u8; 5]) -> Hint {
+        Hint { salt: self.salt(line), check }
     }
 
     /// Whether `check` is what an earlier release put in the register for this request. No phone can compute that.
@@ -57,8 +60,16 @@ impl RunKey {
         keyed(&self.secret, b"request\n", blinded).as_ref().starts_with(&check)
     }
 
-    fn salt(&self, account: &[u8]) -> [u8; 32] {
-        keyed(&self.secret, b"salt\n", account).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    /// Each line has its own, since whoever knew it before asking could search for two requests with one check.
+    fn salt(&self, line: Line<'_>) -> [u8; 32] {
+        self.of_line(line, b"salt\n").as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    }
+
+    fn of_line(&self, line: Line<'_>, label: &[u8]) -> hmac::Tag {
+        match line {
+            Line::Own(account) => keyed(&self.secret, label, account),
+            Line::Spare(account) => keyed(&self.secret, &[b"spare ", label].concat(), account),
+        }
     }
 }
 
@@ -118,12 +129,26 @@ mod tests {
         let (key, mut table) = (key(1, 1), id_table::IdTable::default());
         let [asked, other] = [[1; RSA_BYTES], [2; RSA_BYTES]];
         let old = keyed(&key.secret, b"request\n", &asked);
-        table.insert(Fingerprint::from_hashes(&key.fingerprint(b"old", &asked).name, old.as_ref()));
-        table.insert(key.fingerprint(b"new", &asked));
-        let [old, new] = [b"old", b"new"].map(|it| table.check_of(key.fingerprint(it, &other)).unwrap());
+        table
+            .insert(Fingerprint::from_hashes(&key.fingerprint(Line::Own(b"old"), &asked).name, old.as_ref()));
+        table.insert(key.fingerprint(Line::Own(b"new"), &asked));
+        let [old, new] =
+            [b"old", b"new"].map(|it| table.check_of(key.fingerprint(Line::Own(it), &other)).unwrap());
         assert!(key.was_checked_as(&asked, old) && !key.was_checked_as(&other, old));
-        assert!(key.hint(b"new", new).names(&asked) && !key.hint(b"new", new).names(&other));
-        assert_eq!(table.check_of(key.fingerprint(b"nobody", &asked)), None);
+        assert!(
+            key.hint(Line::Own(b"new"), new).names(&asked) && !key.hint(Line::Own(b"new"), new).names(&other)
+        );
+        assert_eq!(table.check_of(key.fingerprint(Line::Own(b"nobody"), &asked)), None);
+    }
+
+    /// Registers of earlier releases hold the own line. If its name changed, every account would get a second token.
+    #[test]
+    fn an_accounts_own_line_keeps_its_name_and_its_spare_one_shares_nothing_with_it() {
+        let (key, request) = (key(1, 1), [1; RSA_BYTES]);
+        let [own, spare] = [Line::Own(b"zoe"), Line::Spare(b"zoe")].map(|it| key.fingerprint(it, &request));
+        assert!(keyed(&key.secret, b"account\n", b"zoe").as_ref().starts_with(&own.name));
+        assert_eq!(key.salt(Line::Own(b"zoe")), keyed(&key.secret, b"salt\n", b"zoe").as_ref());
+        assert!(own.name != spare.name && own.check != spare.check);
     }
 
     #[test]

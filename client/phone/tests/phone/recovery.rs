@@ -1,6 +1,11 @@
 //! A reinstall or an opt-out costs a phone no token, and no token pays for two uploads in a day.
 
-use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    io,
+    rc::Rc,
+};
 
 use bytes::Bytes;
 use phone::{Blinding, File, MemoryStorage, Phone, Step, Storage};
@@ -465,11 +470,45 @@ fn ap15_a_vault_that_seemed_empty_once_still_gives_a_reinstalled_app_its_token()
 }
 
 #[test]
-#[should_panic(expected = "the account has had its token")]
-fn known_issue_kd12_a_new_handset_gets_a_token_at_once() {
+fn another_device_gets_no_token_unless_the_issuer_knows_it_for_a_new_handset() {
     let mut world = with_long_runs([]);
-    for mut handset in [(); 2].map(|()| install(&world, &Vault::default())) {
-        assert_eq!(fetch(&mut world, &mut handset), Ok(()), "the account has had its token");
+    let fetched = [(); 2].map(|()| {
+        let mut device = install(&world, &Vault::default());
+        fetch(&mut world, &mut device)
+    });
+    assert_eq!(fetched, [Ok(()), Err("unissued")]);
+}
+
+/// The days on which one token is in two uploads, of 64 on which two devices of one account fetch and check in. The second gets
+/// the first's vault on day 1. From then on each gets the other's before its turn, if that `is_synced`.
+fn days_with_one_token_twice(is_synced: bool, place: u8) -> Vec<u32> {
+    let (mut world, vaults) = (with_long_runs([]), [Vault::default(), Vault::default()]);
+    let mut apps = [install(&world, &vaults[0]), install_at(place, world.config(), &vaults[1])];
+    let first_day = Slot::at(world.time).day();
+    for (day, turn) in (0..64).flat_map(|day| [(day, 0), (day, 1)]).filter(|it| *it != (0, 1)) {
+        if (day, turn) == (1, 1) || is_synced && day > 0 && (day, turn) != (1, 0) {
+            vaults[turn].replace(vaults[1 - turn].borrow().clone());
+        }
+        _ = fetch(&mut world, &mut apps[turn]);
+        _ = world.check_in(&mut apps[turn]);
+        world.pass(if day == 0 || turn == 1 { 24 } else { 0 });
+    }
+    let mut spent = BTreeSet::new();
+    let again = world.posts().into_iter().filter_map(|upload| {
+        let (day, plaintext) =
+            (Upload::parse(&upload).unwrap().header.slot.day(), world.open(&upload).plaintext);
+        (!spent.insert((day, plaintext[plaintext.len() - TOKEN_BYTES..].to_vec())))
+            .then_some(day.0 - first_day.0)
+    });
+    again.collect()
+}
+
+#[test]
+fn a_synced_vault_spends_a_token_twice_only_while_the_sync_lags_and_the_copied_tokens_last() {
+    for place in [0, 1] {
+        assert_eq!(days_with_one_token_twice(true, place), [0u32; 0]);
+        let days = days_with_one_token_twice(false, place);
+        assert!(!days.is_empty() && days.iter().all(|day| *day <= 2 * RunLength::DEFAULT.days()), "{days:?}");
     }
 }
 

@@ -1,5 +1,7 @@
 //! The issuer of a real deployment: one token for each account and run of days, whatever happens to it.
 
+mod handsets;
+
 use std::{
     collections::BTreeMap,
     fs,
