@@ -142,7 +142,7 @@ def reinstalls(s: changes.Play) -> None:
             s.expect(
                 "time-stays-right", f"day {day} has come", lambda: s.witnessed_time() >= s.clock.slot() * play.HOUR, 30
             )
-            # Events are given up after three uploads that left and did not count, so every third day is spared.
+            # Every third day is spared, so that no event is given up.
             is_struck = [day % 3 < 2 if it.habit == "losses" else day > 0 and s.chance.random() < 0.7 for it in devices]
             running = [
                 pool.submit(it.live, day, struck, s.chance.choice(LOSSES))

@@ -16,7 +16,7 @@ from .offers import Shelf, fetch
 from .refusal import Refusal, require
 
 CLOCK_SKEW_S = 36 * 3600
-MOST_CARRIES, MOST_DAYS_CARRIED = 2, 7
+MOST_CARRIES, MOST_DAYS_CARRIED = 7, 7
 
 
 class Phone:

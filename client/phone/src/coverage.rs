@@ -130,6 +130,11 @@ impl Coverage {
         last.is_some_and(|last| now.day().0.saturating_sub(last.day().0) >= MAX_DAYS_AGO)
     }
 
+    /// Whether the last upload, which was sealed on `day`, took its rows with it. So it is if there has been none.
+    pub fn has_counted_into(&self, day: Option<Day>) -> bool {
+        self.counted_until.map(Slot::day) >= day
+    }
+
     pub fn note_attempt(&mut self, now: Slot) {
         if !self.has_attempt(now) {
             // A backlog may be of any earlier day.

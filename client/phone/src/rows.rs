@@ -24,7 +24,7 @@ use crate::{
 /// How many whole hours a user has to act on a warning before jobs that read the action count it.
 pub const HOURS_TO_ACT: u32 = 3;
 /// How many later uploads may take a row off the phone, so that a host which refuses them all cannot draw it into every one.
-const MAX_CARRIES: usize = 2;
+const MAX_CARRIES: usize = 7;
 
 /// When a job sees a row.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -139,6 +139,10 @@ impl<S: Storage> Phone<S> {
             }
             let tables = Tables::of(&self.state, moment, &self.config);
             let (counted, is_in_time) = count::record(verified, &agenda, &tables, cutoff);
+            // Only once in a row, or rows that are too many to count would keep every later one from counting.
+            if !is_in_time && self.state.rows.coverage.has_counted_into(self.state.last_day) {
+                moment = Moment { takes_rows: false, backlog: self.state.backlog, ..moment };
+            }
             let (layout, mut meter) = (verified.offer.layout(), self.state.meter.clone());
             meter.read_clock(now.day());
             let metered = Metered::of(&counted, layout, &agenda, slot, meter, self.config.limits());

@@ -235,6 +235,48 @@ fn a_phone_too_slow_to_count_its_warnings_sends_an_empty_record_at_the_same_time
     assert!(hidden(many(0), Duration::from_millis(1)).iter().all(Vec::is_empty));
 }
 
+/// A phone has `warnings` on its first day and one more on each later day. It is too slow to count on the days that are `slow`.
+/// Returns what the operator saw, and the warnings that each upload counted.
+fn days_of_overruns(mut world: World, warnings: Vec<Warning>, slow: [bool; 4]) -> (Vec<Event>, [u64; 4]) {
+    let config = Config::disclosing(world.trust.clone(), world.endorsers.clone(), Limits::for_tests());
+    let config = config.with_clock(Arc::new(Ticking)).first_installation();
+    let mut phone = Phone::open(config, Disk(MemoryStorage::default())).unwrap();
+    phone.record_all(warnings).unwrap();
+    let mut seen = Vec::new();
+    let counted = slow.map(|is_slow| {
+        let now = world.time;
+        SEEN.take();
+        NOW.set(Duration::ZERO);
+        GLANCE.set(Duration::from_millis(is_slow.into()));
+        let serve = |request: &Request| {
+            see(&request.path, request.body.as_ref().map_or(0, Bytes::len));
+            world.serve(request)
+        };
+        phone.check_in_with(now, serve).unwrap();
+        seen.extend(SEEN.take());
+        let counted = world.read(world.posts().last().unwrap())[0].iter().map(|cell| cell.1[0]).sum();
+        world.pass(24);
+        phone.record(world::warning(1)).unwrap();
+        counted
+    });
+    (seen, counted)
+}
+
+#[test]
+fn a_count_that_overruns_keeps_its_rows_for_one_more_upload_and_no_request_shows_it() {
+    let world = World::new([job_with("a", |job| (job.counters[0].cap, job.budget) = (1000, None))]);
+    let full = || vec![world::warning(1); 900];
+    for (slow, expected) in [
+        ([true, false, false, false], [0, 901, 1, 1]),
+        ([true, true, true, false], [0, 0, 1, 1]),
+        ([false, true, false, false], [900, 1, 1, 1]),
+    ] {
+        let (seen, counted) = days_of_overruns(world.clone(), full(), slow);
+        assert_eq!(counted, expected, "{slow:?}");
+        assert_eq!(seen, days_of_overruns(world.clone(), Vec::new(), slow).0, "{slow:?}");
+    }
+}
+
 #[test]
 fn jobs_are_admitted_only_while_phones_have_time_to_count_them() {
     let jobs = heavy_jobs();

@@ -6,8 +6,8 @@ use crate::{
     findings::{Check, Findings, Span},
 };
 
-/// An upload and the two that may carry it. One that never left the phone can have counted nothing, so it is not among them.
-const MOST_UPLOADS: usize = 3;
+/// An upload and the seven that may carry it. One that never left the phone can have counted nothing, so it is not among them.
+const MOST_UPLOADS: usize = 8;
 
 pub fn judge(evidence: &Evidence, fates: &[Fate], findings: &mut Findings) {
     let mut uploads_with = Vec::from_iter(evidence.uploads.iter().map(|it| usize::from(it.attempts > 0)));
@@ -24,7 +24,7 @@ pub fn judge(evidence: &Evidence, fates: &[Fate], findings: &mut Findings) {
                 Some("was sent, and never refused")
             } else {
                 (uploads_with[place] > MOST_UPLOADS)
-                    .then_some("had its events in three uploads that left already")
+                    .then_some("had its events in eight uploads that left already")
             };
             findings.case_during(
                 Span(earlier.at_ms, upload.at_ms),

@@ -7,7 +7,7 @@ use protocol::{Slot, Verdict};
 
 use crate::{
     metering::two_uploads,
-    world::{World, drop_receipts, job, warning},
+    world::{World, drop_receipts, job, job_with, warning},
 };
 
 const SAVED: Fate = Fate::Answered(Verdict::Saved);
@@ -110,16 +110,16 @@ fn a_refused_upload_uses_up_its_day_and_the_next_is_charged_again() {
 }
 
 #[test]
-fn an_event_is_carried_at_most_twice() {
-    let mut world = World::new([job("a")]);
+fn an_event_is_in_at_most_eight_uploads() {
+    let mut world = World::new([job_with("a", |job| job.max_cohorts = 9)]);
     let (mut phone, first) = (warned(&world), Slot::at(world.time));
-    for (newest, told) in [(2, vec![1]), (3, vec![1, 2]), (4, vec![1, 2, 3])] {
-        assert_eq!(a_day(&mut world, &mut phone, Verdict::Refused), told);
-        phone.record(warning(newest)).unwrap();
+    for newest in 1..=8 {
+        assert_eq!(a_day(&mut world, &mut phone, Verdict::Refused), Vec::from_iter(1..=newest));
+        phone.record(warning(newest as i64 + 1)).unwrap();
     }
-    assert_eq!(phone.fates(), [(first.plus(48), REFUSED), (first, Fate::Abandoned)]);
-    assert_eq!(phone.held_uploads(), [first.plus(24), first.plus(48)]);
-    assert_eq!(a_day(&mut world, &mut phone, Verdict::Saved), [2, 3, 4]);
+    assert_eq!(phone.fates(), [(first.plus(7 * 24), REFUSED), (first, Fate::Abandoned)]);
+    assert_eq!(phone.held_uploads(), Vec::from_iter((1..8).map(|day| first.plus(day * 24))));
+    assert_eq!(a_day(&mut world, &mut phone, Verdict::Saved), Vec::from_iter(2..=9));
     assert_eq!((phone.held_uploads().len(), phone.events().count()), (0, 0));
 }
 
@@ -137,9 +137,11 @@ fn kd10_an_event_is_carried_however_long_the_phone_stays_away() {
 }
 
 #[test]
-fn kd10_an_upload_that_never_left_is_not_one_of_an_events_three() {
+fn kd10_an_upload_that_never_left_is_not_one_of_an_events_eight() {
     // Whether each day's upload leaves, to be refused.
-    for (days, is_kept) in [("-----", true), ("-+--+--", true), ("+-+-+", false), ("--+++", false)] {
+    for (days, is_kept) in
+        [("---------", true), ("-+--++++++--", true), ("+-+-++++++", false), ("--++++++++", false)]
+    {
         let mut world = World::new([job("a")]);
         let mut phone = warned(&world);
         for day in days.chars() {
@@ -157,11 +159,10 @@ fn kd10_an_upload_that_never_left_is_not_one_of_an_events_three() {
 }
 
 #[test]
-#[should_panic(expected = "the warning was given up")]
-fn known_issue_kd10_an_event_counts_though_three_uploads_in_a_row_were_refused() {
+fn kd10_an_event_counts_though_seven_uploads_in_a_row_were_refused() {
     let mut world = World::new([job("a")]);
     let mut phone = warned(&world);
-    (0..3).for_each(|_| drop(a_day(&mut world, &mut phone, Verdict::Refused)));
+    (0..7).for_each(|_| drop(a_day(&mut world, &mut phone, Verdict::Refused)));
     assert_eq!(a_day(&mut world, &mut phone, Verdict::Saved), [1], "the warning was given up");
 }
 

@@ -555,7 +555,7 @@ fn only_an_upload_that_was_refused_or_never_sent_may_be_carried() {
     for earlier in [RETRIED, UNSURE_COUNTED, UNSURE_DROPPED] {
         caught(&["events-counted-once"], |run| carry(run, 10, earlier));
     }
-    for (times, broken) in [(2, &[][..]), (3, &["events-counted-once"])] {
+    for (times, broken) in [(7, &[][..]), (8, &["events-counted-once"])] {
         caught(broken, |run| {
             refuse(run);
             (10..10 + times).for_each(|serial| carry(run, serial, UNSURE_DROPPED));
