@@ -3,6 +3,7 @@
 mod mishaps;
 mod rows;
 mod runs;
+mod work_queue;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
