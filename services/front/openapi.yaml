@@ -776,7 +776,7 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, partial_uploads, older_sdks, silent_phones, domains_off, wiped_meters, coverage_pending, after_outage, unverified, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
+              kind: { enum: [bounded, partial_uploads, older_sdks, silent_phones, domains_off, wiped_meters, coverage_pending, after_outage, unverified, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, late_actions, inflated_uploads, outgrown, unlisted] }
               column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }
@@ -972,6 +972,11 @@ components:
         share_within_bounds: { type: number, description: Of the counter that loses most to the bounds }
         most_cut: { type: [string, "null"], description: That counter }
         is_sampled: { type: boolean, description: "Whether phones draw their cohort, which those with version 0.1 of the SDK cannot" }
+        misses_late_actions: { type: boolean, description: Whether its results have the caveat late_actions }
+        limits:
+          type: object
+          description: The least and the greatest value of each column that it sums, averages, ranks or puts through a function
+          additionalProperties: { type: array, items: { type: integer } }
         releases:
           type: array
           items:

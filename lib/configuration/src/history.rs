@@ -3,7 +3,10 @@
 //! An entry has at most 64 KiB, so a version may name parts, which are logged before it. The schema always goes into parts.
 //! Equal parts are equal entries, so a schema is logged once however many versions have it.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
@@ -16,6 +19,8 @@ use crate::{Configuration, Document, FORMAT, Swap, Unreadable};
 const PART_BYTES: usize = 48 << 10;
 /// The document is padded to a multiple of this, so that its length says little about an edit.
 const PADDED_TO: usize = 1 << 10;
+/// Of all the schemas that are remembered, since they go in one message.
+const MAX_SCHEMAS_BYTES: usize = 2 << 20;
 
 /// Seals and opens the configuration's entries.
 pub struct Key(LessSafeKey);
@@ -41,6 +46,8 @@ pub struct History {
     /// Every version that has taken effect.
     versions: HashSet<Hash>,
     parts: HashMap<Hash, Vec<u8>>,
+    /// The texts of the latest schemas, oldest first.
+    schemas: Vec<Arc<str>>,
 }
 
 impl Key {
@@ -98,6 +105,7 @@ impl History {
                 };
                 self.current.version = id;
                 self.versions.insert(id);
+                self.note_schema();
             }
             _ => {}
         }
@@ -126,6 +134,21 @@ impl History {
     /// Whether `version` is the current one, or once was.
     pub fn took_effect(&self, version: &Hash) -> bool {
         self.versions.contains(version)
+    }
+
+    /// The texts of the schemas that have taken effect, oldest first. The oldest of many are left out.
+    pub fn schemas(&self) -> Vec<&str> {
+        self.schemas.iter().map(|it| &**it).collect()
+    }
+
+    fn note_schema(&mut self) {
+        let text = &*self.current.document.schema;
+        if !text.is_empty() && self.schemas.last().is_none_or(|last| **last != *text) {
+            self.schemas.push(text.into());
+        }
+        while self.schemas.iter().map(|it| it.len()).sum::<usize>() > MAX_SCHEMAS_BYTES {
+            self.schemas.remove(0);
+        }
     }
 
     fn open(&self, key: &Key, version: &ConfigEntry) -> Result<Document, Unreadable> {

@@ -42,6 +42,11 @@ impl Ledger {
         Ok(reading.configuration)
     }
 
+    /// The texts of the schemas that the configuration has had, oldest first.
+    pub async fn schemas(&self) -> Result<Vec<String>, LedgerError> {
+        Ok(from_wire(&self.confirmed(Method::GET, "/v1/config/schemas", Vec::new()).await?)?)
+    }
+
     /// Some replica's copy, with no wait for the keepers. It may be old. Only the operator may ask.
     pub async fn held_configuration(&self) -> Result<Configuration, LedgerError> {
         Ok(from_wire(&self.confirmed(Method::GET, "/v1/config/held", Vec::new()).await?)?)

@@ -75,8 +75,11 @@ pub(crate) fn counts_every_row(job: &Job, question: &Question, notes: &Notes) ->
 fn reached<'a>(cases: &'a [(Expr, Expr)], notes: &Notes) -> impl Iterator<Item = &'a Expr> {
     let listed = |(test, _): &'a (Expr, Expr)| match test {
         Expr::In(column, names) => Some((&**column, names.len() as u64)),
-        Expr::Between(column, Some(low), Some(high)) => {
-            Some((&**column, high.abs_diff(*low).saturating_add(1)))
+        Expr::Between(column, low, high)
+            if low.or(*high).is_some() && matches!(**column, Expr::Column(_)) =>
+        {
+            let (least, most) = ends(column, notes);
+            Some((&**column, high.unwrap_or(most).abs_diff(low.unwrap_or(least)).saturating_add(1)))
         }
         _ => None,
     };

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Schema,
     amounts::{clamps_values, counts_every_row, ends},
+    late,
     noise::can_run_out,
     numbers::needs_all_uploads,
     unlisted::lacks_values,
@@ -64,6 +65,10 @@ pub enum Caveat {
     MayBeOutgrown,
     /// A compiler that misread some SQL made the job, and it has a part that such SQL would have become.
     MayBeMiscompiled,
+    /// An action that comes after its warning was counted is left out, where it would lower a count or move the warning.
+    LateActions,
+    /// The job does arithmetic on `uploads`, which counts a phone again for an action that comes late.
+    InflatedUploads,
     /// The schema has widened a column that the job sums, averages, takes a percentile of or puts through a function. Names are numbered from 0.
     Outgrown {
         /// Its name.
@@ -96,6 +101,8 @@ impl Caveat {
                     || question.as_ref().is_some_and(is_clamped)
             }
         };
+        let misses_actions = question.as_ref().is_some_and(|it| late::misses_actions(job, it));
+        let inflates_uploads = question.as_ref().is_some_and(|it| late::inflates_uploads(job, it, &notes));
         let has_partial_uploads = question.is_some_and(|it| {
             let has_one_cohort = notes.one_cohort || it.from == CHECK_INS;
             needs_all_uploads(&notes.derived, notes.having.as_ref(), &notes.order, has_one_cohort)
@@ -109,6 +116,8 @@ impl Caveat {
             .chain(Self::depends_on_apps(job).then_some(Self::OlderApps))
             .chain(Self::can_be_outgrown(job).then_some(Self::MayBeOutgrown))
             .chain(crate::revision::may_be_miscompiled(job).then_some(Self::MayBeMiscompiled))
+            .chain(misses_actions.then_some(Self::LateActions))
+            .chain(inflates_uploads.then_some(Self::InflatedUploads))
             .collect()
     }
 
@@ -265,11 +274,19 @@ impl Caveat {
                     .into()
             }
             Self::MayBeMiscompiled => {
-                "May be miscompiled: the compiler that made this job misread BETWEEN with an end that can be NULL, \
+                "May be miscompiled: the compiler that made this job misread chains such as 3 < x < 7, numbers as \
+                 tests, and columns in double quotes. An earlier one also misread BETWEEN with an end that can be NULL, \
                  backslashes in strings, NUMERIC, COALESCE on aggregates, and the order of fractions in a CASE. If its \
                  SQL has one of those, its numbers may be wrong. Replace the job."
                     .into()
             }
+            Self::LateActions => "Late actions: what a user does over three hours after a warning is left out, if it would \
+                                  lower one of this job's counts or move the warning to another cohort. Counts of was_reported \
+                                  and was_blocked take such actions in."
+                .into(),
+            Self::InflatedUploads => "Inflated uploads: a phone counts in uploads again when its user acts late, so this job's \
+                                      arithmetic on uploads is wrong. Replace the job."
+                .into(),
             Self::Unlisted { column } => format!(
                 "Unlisted values: the schema has gained values of {column} since this job was made. Rows that have them are \
                  in none of its cohorts, so a sum of cohorts is a lower bound. Replace the job."
@@ -309,6 +326,8 @@ impl fmt::Display for Caveat {
             Self::OlderApps => f.write_str("older_apps"),
             Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
             Self::MayBeMiscompiled => f.write_str("may_be_miscompiled"),
+            Self::LateActions => f.write_str("late_actions"),
+            Self::InflatedUploads => f.write_str("inflated_uploads"),
             Self::Unlisted { column } => write!(f, "unlisted:{column}"),
             Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),
         }

@@ -11,17 +11,18 @@ use crate::{
     budget::Budget,
     error::{Result, SqlError},
     expression::Table,
-    hourly,
+    hourly, late,
     narrowing::passing,
     needs::needs,
     noise::{Noise, calibrate},
     nulls::is_ever_null,
     numbers::Numbers,
     options::{MAX_GROUPS, Options},
-    parse,
-    revision::stamped,
+    parse, quotes,
+    revision::{Rules, stamped},
     sampling::Draft,
     select::{Key, Selection},
+    types,
 };
 
 /// The value that `ROLLUP` adds to a list of names, to stand for all the others.
@@ -32,10 +33,28 @@ const ALL: &str = "(all)";
 /// Unless the SQL gives a `start`, the job begins at the first slot from `earliest` that suits its releases:
 /// midnight UTC for daily ones. Whether phones would answer it is for [`plan`](crate::plan) to say.
 pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result<Job> {
+    compile_by(Rules::Present, name, sql, schema, earliest)
+}
+
+/// The jobs of which `logged` is one, long lists aside, if this release or an earlier one made it from `sql`.
+pub fn recompile(logged: &Job, sql: &str, schema: &Schema) -> impl Iterator<Item = Job> {
+    let each = [Rules::Present, Rules::Earlier].into_iter();
+    each.filter_map(move |rules| compile_by(rules, &logged.name, sql, schema, logged.slots.start).ok())
+        .map(|job| Job { notes: Notes::of(&job).logged_as(Notes::of(logged)).text(), ..job })
+}
+
+fn compile_by(rules: Rules, name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result<Job> {
     let statement = parse::statement(sql)?;
     let options = Options::read(&statement.options, statement.options_at, earliest)?;
     let (budget, tabulated) = (Budget::new(), RefCell::default());
-    let table = Table::named(schema, &statement.table, statement.table_alias.as_ref(), &budget, &tabulated)?;
+    let table =
+        Table::named(schema, &statement.table, statement.table_alias.as_ref(), &budget, &tabulated, rules)?;
+    types::check_chains(&statement)?;
+    quotes::check_constants(&statement, table)?;
+    if rules == Rules::Present {
+        quotes::check_names(&statement, table)?;
+        types::check(&statement, table)?;
+    }
     let has_bounds = options.has_bounds || statement.results().any(has_settings);
     let table = Table { is_sampled: !has_bounds && table.name != CHECK_INS, ..table };
     let selection = Selection::of(&statement.items, &statement.groups, table)?;
@@ -107,6 +126,16 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     question.whole_days = crate::days::needs_whole_days(&job, &question, &notes, schema)
         .map_err(|(why, hint)| SqlError::new(statement.options_at, why, hint))?;
     job.question = question.text();
+    if rules == Rules::Present && late::inflates_uploads(&job, &question, &notes) {
+        let message =
+            "uploads counts a phone again when its user acts late, so arithmetic on it would be wrong";
+        let hint = "use COUNT(*) in its place, or count phones in a job that reads no actions";
+        return Err(SqlError::new(
+            aggregates.first().map_or(statement.options_at, |it| it.at),
+            message,
+            hint,
+        ));
+    }
     notes.schema_size = (is_sampled || question.whole_days).then(|| schema.size());
     let hourly = hourly::measures(&job, &question, counters.selected);
     notes.measures.extend(hourly.into_iter().filter(|measure| !names.contains(&measure.name)));

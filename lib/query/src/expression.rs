@@ -12,6 +12,7 @@ use crate::{
     error::{Result, SqlError, suggest},
     narrowing::passing,
     parse::{decimal, integer, number, text, unsupported},
+    revision::Rules,
     syntax::{applied, bare, is_null, listed, truth},
 };
 
@@ -26,6 +27,9 @@ pub(crate) struct Table<'a> {
     pub tabulated: &'a RefCell<BTreeSet<String>>,
     /// Whether the job's counts are [sampled](crate::sampling), and so look at all of a phone's rows.
     pub is_sampled: bool,
+    pub rules: Rules,
+    /// Whether its values name cohorts, as those of keys do.
+    pub makes_labels: bool,
     /// Names that stand for expressions, as the aliases of keys do in `HAVING`. They hide columns.
     pub aliases: &'a [(&'a str, &'a Sql)],
 }
@@ -45,10 +49,21 @@ impl<'a> Table<'a> {
         alias: Option<&'a Ident>,
         budget: &'a Budget,
         tabulated: &'a RefCell<BTreeSet<String>>,
+        rules: Rules,
     ) -> Result<Self> {
         let found = schema.table_names().find(|known| name.value.eq_ignore_ascii_case(known));
         found
-            .map(|name| Self { schema, name, alias, budget, tabulated, is_sampled: false, aliases: &[] })
+            .map(|name| Self {
+                schema,
+                name,
+                alias,
+                budget,
+                tabulated,
+                is_sampled: false,
+                rules,
+                makes_labels: false,
+                aliases: &[],
+            })
             .ok_or_else(|| {
                 let hint = suggest(&name.value, schema.table_names());
                 SqlError::new(name.span, format!("there is no table {name}"), hint)

@@ -81,6 +81,11 @@ impl Statement {
         let items = self.items.iter().map(|item| &item.expression);
         items.chain(&self.having).chain(self.order.iter().map(|it| &it.by))
     }
+
+    /// Those, and the ones that are about single rows.
+    pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
+        self.results().chain(&self.filter).chain(&self.groups)
+    }
 }
 
 impl Item {

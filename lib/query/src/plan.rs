@@ -1,6 +1,6 @@
 //! What a job will show and what it will cost, before anything is spent.
 
-use std::f64::consts::SQRT_2;
+use std::{collections::BTreeMap, f64::consts::SQRT_2};
 
 use phone::{Limits, UPLOADS};
 use privacy::{Budget, Calibration};
@@ -9,8 +9,9 @@ use question::{CHECK_INS, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fleet, FleetError, Schema, coverage, cuts,
+    Fleet, FleetError, Schema, Values, coverage, cuts,
     forecast::{Cohorts, Forecast, ratio},
+    late,
     lives::Lives,
     noise::can_run_out,
 };
@@ -41,6 +42,13 @@ pub struct Plan {
     pub most_cut: Option<String>,
     /// Whether phones draw their cohort, which needs an SDK that is newer than version 0.1.
     pub is_sampled: bool,
+    /// Whether it has the caveat [`LateActions`](crate::Caveat::LateActions).
+    #[serde(default)]
+    pub misses_late_actions: bool,
+    /// The range of each column of integers that it sums, averages, ranks or puts through a function. It takes a value beyond
+    /// that as the nearest end.
+    #[serde(default)]
+    pub limits: BTreeMap<String, (i64, i64)>,
     /// One for each kind of release, shortest first.
     pub releases: Vec<ReleasePlan>,
     /// What phones pay.
@@ -132,6 +140,9 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
     let at_bounds = admission::spending::daily_rho_at_bounds(job) * days;
     let passes_budget = job.budget.is_some_and(|budget| at_bounds > budget.rho());
     let lives = (passes_budget && can_run_out(job)).then(|| Lives::of(job, schema, fleet));
+    let mut ranges = Notes::of(job).ranges;
+    let integers = || schema.columns(&question.from).filter(|it| matches!(it.values, Values::Range { .. }));
+    ranges.retain(|name, _| integers().any(|it| it.name == *name));
     Ok(Plan {
         table: question.from.clone(),
         slots: job.slots,
@@ -142,6 +153,8 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         share_within_bounds: cut.as_ref().map_or(0.0, |cut| cut.kept),
         most_cut: cut.and_then(|cut| cut.counter),
         is_sampled: coverage::matters_to(job),
+        misses_late_actions: late::misses_actions(job, &question),
+        limits: ranges,
         releases: job
             .releases
             .iter()

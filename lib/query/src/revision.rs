@@ -1,15 +1,15 @@
 //! Which logged jobs may not mean what their SQL said.
 //!
 //! The first revision of the compiler had faults in what it [tabulated](crate::tabulate), and in [`COALESCE`](crate::coalesce)
-//! on aggregates. The log holds no SQL, so only a job's form can show whether it went through those parts. Such a job names the
-//! revision that made it, unless that was the first. Any other job is the same in every revision, and keeps its id.
+//! on aggregates. The second took tests for numbers, and numbers for tests. The log holds no SQL, so only a job's form can show whether it went through those parts. Such a job names the
+//! revision that mended them. Any other job is the same in every revision, and keeps its id.
 
 use std::collections::BTreeSet;
 
 use protocol::Job;
 use question::{
     Expr, Formula, Notes,
-    Operation::{If, IsNull},
+    Operation::{And, AtMost, Equal, If, IsNull, Less, Not, Or},
     Question, Term, Value,
 };
 
@@ -19,17 +19,56 @@ use crate::{
     nulls::{is_ever_null, may_be_null},
 };
 
-const REVISION: u32 = 2;
+/// Those by which SQL is compiled.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Rules {
+    Present,
+    /// Those of the second revision, less what it plainly misread. They log nothing. Creating a job again must find the one
+    /// that they made, or it would spend phones' privacy twice.
+    Earlier,
+}
 
-/// `job`, naming this revision if it must.
+/// `job`, naming a revision if it must.
 pub(crate) fn stamped(job: Job, schema: &Schema) -> Job {
-    match may_be_miscompiled(&job) || may_sum_a_null_test(&job, schema) {
-        true => Job { notes: Notes { compiler: Some(REVISION), ..Notes::of(&job) }.text(), ..job },
-        false => job,
-    }
+    let revision = match () {
+        () if may_confuse_types(&job) => 3,
+        () if may_have_first_faults(&job) || may_sum_a_null_test(&job, schema) => 2,
+        () => return job,
+    };
+    Job { notes: Notes { compiler: Some(revision), ..Notes::of(&job) }.text(), ..job }
 }
 
 pub(crate) fn may_be_miscompiled(job: &Job) -> bool {
+    may_have_first_faults(job) || may_confuse_types(job)
+}
+
+/// A chain such as `3 < x < 7` became a test of its column's whole range, or on aggregates an ordering of a test. `x = 0 OR 1`
+/// and a column in double quotes became a constant test or order.
+fn may_confuse_types(job: &Job) -> bool {
+    let (notes, Ok(question)) = (Notes::of(job), job.question.parse::<Question>()) else { return false };
+    let always_holds = |test: &Expr| match test {
+        Expr::Between(operand, Some(low), Some(high)) if let Expr::Column(name) = &**operand => {
+            notes.ranges.get(name) == Some(&(*low, *high))
+        }
+        // That is how a job says NULL.
+        Expr::Not(_) => false,
+        _ => has_constant_test(test),
+    };
+    let is_test = |term: &Term| matches!(term, Term::Apply(Less | AtMost | Equal | Not, _));
+    let is_confused = |term: &Term| match term {
+        Term::Apply(Less | AtMost, operands) => operands.iter().any(is_test),
+        Term::Apply(And | Or, operands) => operands.iter().any(|it| matches!(it, Term::Number(_))),
+        _ => false,
+    };
+    let exprs = question.select.values().chain(&question.filter).chain(labels(&notes));
+    notes.compiler < Some(3)
+        && (question.filter == Some(Expr::ONE)
+            || exprs.flat_map(Expr::nodes).any(always_holds)
+            || notes.terms().flat_map(Term::nodes).any(is_confused)
+            || notes.order.iter().any(|it| matches!(it.term, Some(Term::Label(Expr::Value(_))))))
+}
+
+fn may_have_first_faults(job: &Job) -> bool {
     let notes = Notes::of(job);
     notes.compiler.is_none()
         && job.question.parse().is_ok_and(|question: Question| {
@@ -114,15 +153,18 @@ fn is_built_in_number(column: &str) -> bool {
 fn may_have_become_constant(job: &Job, question: &Question, notes: &Notes) -> bool {
     let counted = job.counters.iter().filter_map(|it| question.select.get(&it.name));
     let read: BTreeSet<_> = counted.flat_map(Expr::columns).collect();
-    let has_constant_test = |expr: &Expr| match expr {
+    notes.ranges.keys().any(|column| !read.contains(column.as_str()))
+        || question.filter == Some(Expr::ONE)
+        || question.select.values().chain(&question.filter).flat_map(Expr::nodes).any(has_constant_test)
+}
+
+fn has_constant_test(expr: &Expr) -> bool {
+    match expr {
         Expr::And(tests) | Expr::Or(tests) => tests.contains(&Expr::ONE),
         Expr::Not(test) => **test == Expr::ONE,
         Expr::Case(cases) => cases.iter().rev().skip(1).any(|(test, _)| *test == Expr::ONE),
         _ => false,
-    };
-    notes.ranges.keys().any(|column| !read.contains(column.as_str()))
-        || question.filter == Some(Expr::ONE)
-        || question.select.values().chain(&question.filter).flat_map(Expr::nodes).any(has_constant_test)
+    }
 }
 
 /// `1_000` was read as 1, with the alias `_000`.

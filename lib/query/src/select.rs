@@ -45,6 +45,7 @@ pub(crate) struct Selection<'a> {
 
 impl<'a> Selection<'a> {
     pub fn of(items: &'a [Item], groups: &[Sql], table: Table<'_>) -> Result<Self> {
+        let table = Table { makes_labels: true, ..table };
         let mut selection =
             Self { items, names: Vec::new(), roles: roles(items, table), keys: Vec::new(), rollup: false };
         (0..items.len()).try_for_each(|at| selection.add(at, table))?;
@@ -98,7 +99,8 @@ impl<'a> Selection<'a> {
     pub fn label(&self, sql: &Sql, table: Table<'_>) -> Result<(Expr, Values)> {
         let keys = (0..self.items.len()).filter(|at| self.roles[*at] == Role::Key);
         let aliases: Vec<_> = keys.map(|at| (self.names[at].as_str(), &self.items[at].expression)).collect();
-        let Typed { expr, values, .. } = Table { aliases: &aliases, ..table }.value(sql)?;
+        let Typed { expr, values, .. } =
+            Table { aliases: &aliases, makes_labels: true, ..table }.value(sql)?;
         let name =
             |part: &Expr| self.keys.iter().find(|key| key.value.expr == *part).map(|key| key.name.clone());
         let ungrouped = || {
@@ -243,7 +245,7 @@ impl<'a> Selection<'a> {
 
 /// An item is a number if it has an aggregate, or the alias of a number. A column hides such an alias, except in a plain
 /// quotient of two.
-fn roles(items: &[Item], table: Table<'_>) -> Vec<Role> {
+pub(crate) fn roles(items: &[Item], table: Table<'_>) -> Vec<Role> {
     let parts: Vec<_> = items.iter().map(|item| nodes(&item.expression)).collect();
     let mut roles = vec![Role::Key; items.len()];
     let mut aliases = vec![UPLOADS];

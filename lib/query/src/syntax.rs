@@ -83,6 +83,7 @@ pub(crate) fn nodes(sql: &Sql) -> Vec<&Sql> {
             Sql::Function(function) if let FunctionArguments::List(list) = &function.args => {
                 nodes.extend(list.args.iter().filter_map(unnamed));
             }
+            Sql::Tuple(groups) => nodes.extend(groups),
             _ => nodes.extend(applied(node).into_iter().flat_map(|(_, operands)| operands)),
         }
         next += 1;

@@ -14,6 +14,7 @@ use crate::{
     error::{Result, SqlError},
     expression::{Table, Typed, is_known, is_literal, null},
     parse::{call, decimal, text, unsupported},
+    revision::Rules,
     scalar::{self, EXACT, Scalar},
     syntax::{applied, is_null, truth},
 };
@@ -37,6 +38,17 @@ enum Tree<'a> {
     Split(&'a Column, Vec<(Expr, Tree<'a>)>, Box<Tree<'a>>),
 }
 
+/// Which result an integer gets that is beyond its column's range. An app can record one.
+#[derive(Clone, Copy)]
+enum Beyond {
+    NearestEnd,
+    /// The same, but only if the expression stays as it is out there, as the last bucket of `RANGE_BUCKET` does. That of `DIV`
+    /// would mislabel the row.
+    IfAlike,
+    /// None of the others.
+    Nothing,
+}
+
 /// An expression that is being worked out.
 struct Tabulation<'a, 's> {
     sql: &'s Sql,
@@ -46,15 +58,16 @@ struct Tabulation<'a, 's> {
     /// The [work](scalar::work) that it has done and not yet paid for.
     unpaid: Rc<Cell<usize>>,
     budget: &'a Budget,
+    beyond: Beyond,
 }
 
 impl<'a> Table<'a> {
     pub fn tabulated(self, sql: &Sql) -> Result<Typed> {
-        self.tree(sql)?.typed(sql)
+        self.tree(sql, self.makes_labels)?.typed(sql)
     }
 
     pub fn tabulated_test(self, sql: &Sql) -> Result<Expr> {
-        let tree = self.tree(sql)?;
+        let tree = self.tree(sql, false)?;
         let outcomes: Vec<_> = tree.results().into_iter().map(Scalar::as_test).collect();
         if outcomes.contains(&Scalar::Error) {
             return Err(refusal(sql, "is not a test", "compare it with a value"));
@@ -77,7 +90,7 @@ impl<'a> Table<'a> {
         }
     }
 
-    fn tree(self, sql: &Sql) -> Result<Tree<'a>> {
+    fn tree(self, sql: &Sql, is_label: bool) -> Result<Tree<'a>> {
         let (mut columns, unpaid) = (Vec::new(), Rc::default());
         let function = self.function(sql, &mut columns, &unpaid)?;
         let size = |more| {
@@ -90,8 +103,13 @@ impl<'a> Table<'a> {
             return Err(refusal(sql, "is of a column with too many values", "write the buckets with CASE"));
         }
         self.budget.spend((size(1) as usize).saturating_mul(sql.to_string().len()) / BYTES_PER_UNIT, sql)?;
+        let beyond = match (self.rules, is_label) {
+            (Rules::Present, false) => Beyond::NearestEnd,
+            (Rules::Present, true) if columns.len() == 1 => Beyond::IfAlike,
+            _ => Beyond::Nothing,
+        };
         self.tabulated.borrow_mut().extend(columns.iter().map(|it| it.name.clone()));
-        Tabulation { sql, columns, function, unpaid, budget: self.budget }.tree(&mut Vec::new())
+        Tabulation { sql, columns, function, unpaid, budget: self.budget, beyond }.tree(&mut Vec::new())
     }
 
     /// Adds those that `sql` reads to `columns`.
@@ -202,6 +220,20 @@ impl<'a> Tabulation<'a, '_> {
                     "make the buckets wider, or do the arithmetic on the aggregate",
                 ));
             }
+        }
+        let mut takes_beyond = |end: i64, sign: f64, results: &Tree<'a>| match self.beyond {
+            _ if column.is_built_in() => false,
+            Beyond::NearestEnd => true,
+            Beyond::IfAlike => (0..40).all(|power| {
+                with(Scalar::Number(end as f64 + sign * 2f64.powi(power))).is_ok_and(|it| it == *results)
+            }),
+            Beyond::Nothing => false,
+        };
+        if let Some((Expr::Between(_, start, _), results)) = steps.first_mut() {
+            start.take_if(|_| takes_beyond(first, -1.0, results));
+        }
+        if let Some((Expr::Between(_, _, end), results)) = steps.last_mut() {
+            end.take_if(|_| takes_beyond(last, 1.0, results));
         }
         let if_null = with(Scalar::Null)?;
         Ok(if steps.iter().all(|(_, it)| *it == if_null) {

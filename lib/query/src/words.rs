@@ -26,7 +26,21 @@ impl Plan {
     /// The plan for someone who does not know what epsilon is.
     pub fn sections(&self) -> Vec<Section> {
         let releases = self.releases.iter().map(|release| self.release(release));
-        releases.chain([self.cost(), self.cost_to_servers(), self.guesses()]).collect()
+        releases.chain(self.left_out()).chain([self.cost(), self.cost_to_servers(), self.guesses()]).collect()
+    }
+
+    fn left_out(&self) -> Option<Section> {
+        let limit = |(column, (from, to)): (&String, &(i64, i64))| {
+            format!(
+                "Sums, averages, percentiles and functions take a {column} beyond {from} to {to} as the nearest end. \
+                 Comparisons see its true value. Earlier SDKs drop it."
+            )
+        };
+        let late = "What a user does over three hours after a warning is left out, if it would lower a count or move the \
+                    warning to another cohort. COUNTIF(was_reported) and COUNTIF(was_blocked) take such actions in.";
+        let late = self.misses_late_actions.then(|| late.into());
+        let sentences: Vec<_> = self.limits.iter().map(limit).chain(late).collect();
+        (!sentences.is_empty()).then(|| Section { title: "Limits".into(), sentences })
     }
 
     fn release(&self, release: &ReleasePlan) -> Section {

@@ -32,9 +32,7 @@ fn nested<'a>(core: &str, layers: impl IntoIterator<Item = &'a str>) -> String {
 
 #[test]
 fn a_range_outside_its_operands_values_does_not_double_the_job_for_free() {
-    let layers =
-        ["IF(#, 1, 0) BETWEEN 5 AND 6", "COALESCE(#, 0) BETWEEN 5 AND 6", "IF(#, 1, 0) BETWEEN 5 AND 6"];
-    let test = nested("score > 7", layers.repeat(7));
+    let test = nested("score > 7", ["IF(#, 1, 0) BETWEEN 5 AND 6"; 21]);
     let refusal = attempt(&capped(), &format!("COUNT(*) FROM warnings WHERE {test}")).unwrap_err();
     assert!(refusal.message.contains("too large"), "{refusal}");
 }

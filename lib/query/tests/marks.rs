@@ -108,7 +108,7 @@ fn a_job_that_works_with_uploads_has_every_phone_with_a_row_in_them() {
     for what in [
         "COUNTIF(warnings_seen > 0) / uploads FROM check_ins GROUP BY 1",
         "SUM(warnings_seen) / uploads FROM check_ins GROUP BY 1",
-        "COUNTIF(action = 'reported') / uploads FROM warnings GROUP BY 1",
+        "COUNTIF(sender = 'group') / uploads FROM warnings GROUP BY 1",
         "COUNTIF(warnings_seen > 0) FROM check_ins GROUP BY 1 HAVING uploads > 1000",
         "COUNTIF(warnings_seen > 0) FROM check_ins GROUP BY 1 ORDER BY uploads",
     ] {

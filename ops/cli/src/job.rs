@@ -4,7 +4,7 @@ mod plan;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use cli::{guesses::Guesses, lab};
 use front::api::{Client, JobReport, JobState, JobSummary, Role, looks_like_id};
 use protocol::{Counter, Dimension, Domain, GRACE_SECONDS, Job, ReleaseKind};
@@ -124,16 +124,23 @@ async fn create(path: &Path, target: &Target) -> Result<()> {
     }
     let file = JobFile::with_schema(path, client.schema_for_jobs(own.as_ref()).await?)?;
     // The front compiles it too, but only here can a mistake be shown in its file.
-    let job = file.compile(front::api::earliest_start(client.time().await?.witnessed_time))?;
+    let job = file.compile(front::api::earliest_start(client.time().await?.witnessed_time));
     let before = client.jobs().await?;
     let (query, trust) = (file.query(), deployment.trust()?);
-    let report = client.create_sql_job(&query).await?.verified_against(&query, &file.schema, &trust)?;
+    // An earlier release may have logged what this one refuses.
+    let (job, report) = match job {
+        Ok(job) => (Some(job), client.create_sql_job(&query).await?),
+        Err(mistake) if before.iter().all(|logged| logged.name != query.name) => return Err(mistake),
+        Err(mistake) => (None, client.create_sql_job(&query).await.map_err(|_| mistake)?),
+    };
+    let report = report.verified_against(&query, &file.schema, &trust)?;
     if before.iter().any(|logged| logged.id == report.summary.id) {
         say!("This job is logged already.\n");
         show(&report);
         return Ok(());
     }
     show(&report);
+    let job = job.context("the front logged a job that this version of tally refuses; retire it")?;
     let plan = query::plan(&job, &file.schema, &Fleet::default())?;
     plan.releases.iter().filter_map(ReleasePlan::about_room).for_each(|warning| say!("\n{warning}"));
     let start = report.job.slots.start;

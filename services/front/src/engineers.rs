@@ -82,6 +82,7 @@ struct Shared {
     released: Arc<Mutex<HashSet<Hash>>>,
     last_record: Arc<Mutex<Option<transparency::Kept>>>,
     last_endorsements: Arc<Mutex<Option<transparency::Listed>>>,
+    earlier_schemas: Arc<Mutex<Option<schema::Earlier>>>,
     rendered: Arc<tokio::sync::Mutex<metrics::Rendered>>,
 }
 
@@ -136,6 +137,7 @@ pub fn router(
             released: Arc::default(),
             last_record: Arc::default(),
             last_endorsements: Arc::default(),
+            earlier_schemas: Arc::default(),
             rendered: Arc::default(),
         })
         .merge(oidc::router(sign_in))
@@ -264,6 +266,7 @@ mod tests {
             released: Arc::default(),
             last_record: Arc::default(),
             last_endorsements: Arc::default(),
+            earlier_schemas: Arc::default(),
             rendered: Arc::default(),
         }
     }

@@ -36,6 +36,11 @@ pub(crate) async fn read(node: Shared) -> Result<Vec<u8>, Problem> {
     Ok(to_wire(&reading(&node).await?))
 }
 
+pub(crate) async fn schemas(node: Shared) -> Result<Vec<u8>, Problem> {
+    confirmed(&node).await?;
+    node.read(|state| to_wire(&state.config.schemas())).map_err(unavailable)
+}
+
 /// A copy that does not revoke the caller's token is from a time when that token could read it.
 pub(crate) async fn held(node: Shared) -> Result<Vec<u8>, Problem> {
     let copy = node.read_copy(|state| state.configuration().map(to_wire));

@@ -14,6 +14,8 @@ use crate::{
     site::eventually,
 };
 
+const THEME: &str = "\n[[column]]\nname = \"theme\"\nof = \"phone\"\nvalues = [\"light\", \"dark\"]\n";
+
 /// Creates a job with the default options. Returns the first day and the schema's size of each unretired job that measures it.
 async fn measured_by(stage: &Stage, name: &str) -> Vec<(u32, i64)> {
     let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.3) COUNT(*) AS n FROM warnings";
@@ -96,4 +98,56 @@ async fn a_plans_bound_has_the_job_that_measures_and_the_coming_terms_of_others(
         persist(async || front.job("weekly").await).await;
     }
     assert!(is_bound_of(&jobs));
+}
+
+/// Returns once every front has it.
+async fn apply(stage: &Stage, text: &str) {
+    fs::write(stage.site.path("grown.toml"), text).unwrap();
+    eventually(|| stage.site.run("schema apply grown.toml"));
+    for front in stage.fronts() {
+        persist(async || front.schema().await.ok().filter(|it| it == text).ok_or("it is behind")).await;
+    }
+}
+
+/// Returns it once every front has it.
+async fn create(stage: &Stage, name: &str, options: &str, rest: &str) -> Job {
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.3{options}) {rest}");
+    fs::write(stage.site.path(&format!("{name}.sql")), sql).unwrap();
+    eventually(|| stage.site.run(&format!("job create {name}.sql")));
+    for front in stage.fronts() {
+        persist(async || front.job(name).await).await;
+    }
+    persist(async || stage.api.job(name).await).await.job
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_needs_only_the_first_schema_that_has_all_that_it_reads() {
+    let stage = Stage::start(Options::default()).await;
+    let with_theme = format!("{}{THEME}", Schema::EXAMPLE);
+    apply(&stage, &with_theme).await;
+    apply(&stage, &with_theme.replace("to = 64", "to = 74")).await;
+    for (column, growth) in [("platform", 0), ("theme", 3), ("app_version", 13)] {
+        let rest = format!("{column}, COUNT(*) FROM warnings GROUP BY 1");
+        let job = create(&stage, column, "", &rest).await;
+        assert_eq!(Notes::of(&job).needed_schema(), Some(schema().size() + growth), "{column}");
+        assert_eq!(create(&stage, column, "", &rest).await, job);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sql_that_an_earlier_release_logged_is_found_again_though_it_is_refused_for_new_jobs() {
+    let stage = Stage::start(Options::default()).await;
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.3) SUM(score > 7) FROM warnings";
+    let like = query::compile("old", &sql.replace("SUM", "COUNTIF"), &schema(), START).unwrap();
+    let old = query::recompile(&like, sql, &schema()).next().unwrap();
+    persist(async || stage.api.create_job(&old).await).await;
+    for front in stage.fronts() {
+        persist(async || front.job("old").await).await;
+    }
+    for name in ["old.sql", "new.sql"] {
+        fs::write(stage.site.path(name), sql).unwrap();
+    }
+    assert!(eventually(|| stage.site.run("job create old.sql")).contains("logged already"));
+    let refusal = stage.site.run("job create new.sql").unwrap_err().to_string();
+    assert!(refusal.contains("score > 7 is a test, and not a number"), "{refusal}");
 }

@@ -338,15 +338,14 @@ impl JobReport {
     }
 
     /// This answer to creating `query`, verified, if its job is what that SQL compiles to under `schema`. The front
-    /// chooses only what the SQL leaves open: the start, the owner, and which term this one renews.
+    /// chooses only what the SQL leaves open: the start, the owner, which term this one renews, and which earlier schemas will do.
     pub fn verified_against(self, query: &Query, schema: &Schema, trust: &Trust) -> Result<Self, Error> {
         let report = self.verified(&query.name, trust)?;
-        let own = query::compile(&query.name, &query.sql, schema, report.job.slots.start).map(|mut job| {
-            job.notes = Notes::of(&job).logged_as(Notes::of(&report.job)).text();
-            move_long_lists_out(&mut job);
-            job
-        });
-        if own.is_ok_and(|own| own == report.job) {
+        let is_it = |mut own: Job| {
+            move_long_lists_out(&mut own);
+            own == report.job
+        };
+        if query::recompile(&report.job, &query.sql, schema).any(is_it) {
             return Ok(report);
         }
         Err(Error::Garbled(format!(

@@ -53,6 +53,8 @@ pub(super) struct Neighbours {
     pub retired: BTreeSet<Hash>,
     /// Gives the present schema, which few jobs need and which is slow to parse.
     pub schema: Arc<dyn Fn() -> Option<Schema> + Send + Sync>,
+    /// Those before it, oldest first, if they have been asked for.
+    pub earlier_schemas: Arc<[Schema]>,
     /// How many jobs the log held, of any kind.
     logged: usize,
 }
@@ -223,6 +225,7 @@ impl Shared {
             renewing,
             retired,
             schema: Arc::new(move || configuration.document.schema.parse().ok()),
+            earlier_schemas: Arc::default(),
             logged: catalog.job_entries() as usize,
         }
     }
@@ -272,6 +275,7 @@ impl Neighbours {
             jobs,
             renewing,
             retired,
+            earlier_schemas: Arc::default(),
             logged: 0,
         }
     }

@@ -44,7 +44,7 @@ impl Lack {
             // These are about what the counts are divided by.
             Caveat::CoveragePending | Caveat::AfterOutage => None,
             // Its numbers may be wrong either way.
-            Caveat::MayBeMiscompiled => None,
+            Caveat::MayBeMiscompiled | Caveat::LateActions | Caveat::InflatedUploads => None,
             // These say what would follow if the schema had grown or phones were at their limit. Healthy jobs have them too.
             Caveat::SharedLimit | Caveat::OlderApps | Caveat::MayBeOutgrown => None,
         }

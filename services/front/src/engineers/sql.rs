@@ -88,6 +88,7 @@ impl Shared {
         }
         let (schema, mut neighbours) =
             (Arc::new(self.schema().await?), self.read(|catalog| Ok(self.neighbours(catalog)))?);
+        neighbours.earlier_schemas = self.earlier_schemas().await?;
         // Each job takes a turn of its own, so that other requests get theirs, and the work ends if the caller hangs up.
         for earlier in std::mem::take(&mut query.after) {
             let (schema, token) = (schema.clone(), caller.0.clone());
@@ -140,15 +141,15 @@ fn compile(
     neighbours: &Neighbours,
     token: &str,
 ) -> Result<(Job, bool), SqlError> {
-    let starting = |earliest| query::compile(&query.name, &query.sql, schema, earliest);
     for twin in neighbours.jobs.iter().filter(|it| it.name == query.name && it.slots.end > neighbours.now) {
-        let Ok(mut job) = starting(twin.slots.start) else { continue };
-        job.notes = Notes::of(&job).logged_as(Notes::of(twin)).text();
-        if prepare(job.clone(), neighbours.trust()).is_ok_and(|(same, _)| same.id() == twin.id()) {
+        let is_it =
+            |job: &Job| prepare(job.clone(), neighbours.trust()).is_ok_and(|(it, _)| it.id() == twin.id());
+        if let Some(job) = query::recompile(twin, &query.sql, schema).find(is_it) {
             return Ok((job, true));
         }
     }
-    let job = starting(neighbours.earliest)?;
+    let job = query::compile(&query.name, &query.sql, schema, neighbours.earliest)?;
+    let job = query::with_least_schema(job, schema, &neighbours.earlier_schemas);
     let notes = Notes::of(&job);
     let owner = if notes.owner.is_empty() { token.into() } else { notes.owner };
     Ok((Job { notes: Notes { owner, ..notes }.text(), ..job }, false))

@@ -1,0 +1,131 @@
+//! What an action does to a job if it comes after its warning has been counted.
+//!
+//! A later upload can only add to a count. So it adds nothing where the action would lower one, or move the warning to
+//! another cohort. See journal/bug-kd3-late-actions.md.
+
+use std::collections::BTreeSet;
+
+use phone::Action;
+use protocol::Job;
+use question::{Expr, Notes, Operation, Question, Row, Term, Value, WARNINGS};
+
+use crate::budget::size;
+
+/// Of the kinds of warning that are tried, times the size of an expression. A front does this for each release.
+const MAX_WORK: usize = 1 << 14;
+
+/// What a warning's [columns of actions](Action::COLUMNS) hold.
+type Acted = [Value; 3];
+
+/// One kind of warning.
+struct Tried<'a> {
+    acted: &'a Acted,
+    others: &'a [(&'a str, Option<&'a Value>)],
+}
+
+/// Whether phones leave some late actions out of `job`.
+pub(crate) fn misses_actions(job: &Job, question: &Question) -> bool {
+    if !reads_actions(job, question) {
+        return false;
+    }
+    let filter = question.filter.as_ref().filter(|it| has_actions(it)).unwrap_or(&Expr::ONE);
+    let passes = |row: &Tried<'_>| filter.holds(row, 0) == Some(true);
+    let can = |expr: &Expr, is_lost: fn(Option<&Value>, Option<&Value>) -> bool| {
+        has_actions(expr)
+            && in_some_warning(&[expr, filter], |before, after| {
+                passes(before) && is_lost(expr.value(before, 0).as_deref(), expr.value(after, 0).as_deref())
+            })
+    };
+    let moves = |name: &String| can(question.select.get(name).unwrap_or(&Expr::column(name)), |a, b| a != b);
+    let falls = |adds: &Expr| can(adds, |before, after| before > after.max(Some(&Value::Integer(0))));
+    // A warning's place among an earlier upload's first rows is not known.
+    question.select.values().flat_map(Expr::nodes).any(|it| matches!(it, Expr::First(..)))
+        || in_some_warning(&[filter], |before, after| passes(before) && !passes(after))
+        || job.dimensions.iter().any(|it| moves(&it.column))
+        || job.counters.iter().filter_map(|it| question.select.get(&it.name)).any(falls)
+}
+
+/// Whether `job` does arithmetic on `uploads`, in which a late action's upload counts its phone a second time.
+pub(crate) fn inflates_uploads(job: &Job, question: &Question, notes: &Notes) -> bool {
+    use Operation::{Add, Divide, Multiply, Subtract};
+    let is_arithmetic = |term: &Term| {
+        matches!(term, Term::Apply(Add | Subtract | Multiply | Divide, _))
+            && term.nodes().contains(&&Term::Count(0))
+    };
+    // Without counters, a warning is sent only once.
+    !job.counters.is_empty()
+        && reads_actions(job, question)
+        && notes.terms().flat_map(Term::nodes).any(is_arithmetic)
+}
+
+fn reads_actions(job: &Job, question: &Question) -> bool {
+    question.from == WARNINGS && question.columns(job).iter().any(|it| Action::COLUMNS.contains(it))
+}
+
+fn has_actions(expr: &Expr) -> bool {
+    expr.columns().any(|it| Action::COLUMNS.contains(&it))
+}
+
+/// Whether `test` holds of a warning before and after one more action. It is taken to, if `exprs` tell too many kinds apart.
+fn in_some_warning(exprs: &[&Expr], test: impl Fn(&Tried<'_>, &Tried<'_>) -> bool) -> bool {
+    let read = exprs.iter().flat_map(|it| it.columns()).filter(|it| !Action::COLUMNS.contains(it));
+    let columns: Vec<_> = BTreeSet::from_iter(read).into_iter().map(|it| (it, kinds_of(it, exprs))).collect();
+    let kinds = columns.iter().fold(1, |kinds: usize, (_, it)| kinds.saturating_mul(it.len()));
+    let steps = steps();
+    kinds.saturating_mul(exprs.iter().copied().map(size).sum()) > MAX_WORK
+        || (0..kinds).any(|mut number| {
+            let others = &Vec::from_iter(columns.iter().map(|(name, values)| {
+                let value = values[number % values.len()].as_ref();
+                number /= values.len();
+                (*name, value)
+            }));
+            steps.iter().any(|[before, after]| {
+                test(&Tried { acted: before, others }, &Tried { acted: after, others })
+            })
+        })
+}
+
+/// A value of `column` for each way in which `exprs` can come out. They compare only with constants.
+fn kinds_of(column: &str, exprs: &[&Expr]) -> Vec<Option<Value>> {
+    let named = exprs.iter().flat_map(|it| it.nodes()).flat_map(|node| match node {
+        Expr::In(operand, values) if operand.columns().any(|it| it == column) => values.clone(),
+        Expr::Between(operand, low, high) if operand.columns().any(|it| it == column) => {
+            low.iter().chain(high).copied().map(Value::Integer).collect()
+        }
+        _ => Vec::new(),
+    });
+    let with_neighbours = |value: Value| match value {
+        Value::Integer(it) => [it.saturating_sub(1), it, it.saturating_add(1)].map(Value::Integer).to_vec(),
+        name => vec![name, Value::Name(String::new())],
+    };
+    let values: BTreeSet<_> = named.flat_map(with_neighbours).chain([Value::Integer(1)]).collect();
+    values.into_iter().map(Some).chain([None]).collect()
+}
+
+/// Every change that one more action can make. The column holds the latest, but a report outranks a block that follows it.
+fn steps() -> BTreeSet<[Acted; 2]> {
+    let acted = |history: &[Action]| {
+        let latest = history.iter().copied().fold(Action::None, |before, next| match (before, next) {
+            (Action::Reported, Action::Blocked) | (_, Action::None) => before,
+            _ => next,
+        });
+        let [blocked, reported] = Action::EVER.map(|(_, it)| Value::Integer(history.contains(&it).into()));
+        [Value::Name(latest.name().into()), blocked, reported]
+    };
+    // Three actions reach every state.
+    let history = |number: usize| [0, 2, 4, 6].map(|place| Action::ALL[(number >> place) % 4]);
+    (0..256)
+        .map(history)
+        .map(|all| [acted(&all[..3]), acted(&all)])
+        .filter(|[before, after]| before != after)
+        .collect()
+}
+
+impl Row for Tried<'_> {
+    fn get(&self, column: &str) -> Option<&Value> {
+        match Action::COLUMNS.iter().position(|it| *it == column) {
+            Some(at) => Some(&self.acted[at]),
+            None => self.others.iter().find(|(name, _)| *name == column)?.1,
+        }
+    }
+}
