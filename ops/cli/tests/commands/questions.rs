@@ -117,9 +117,9 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     );
     assert!(scores.contains("phones whose app lacks them are left out"), "{scores}");
     assert!(stage.site.ok("release export scores").contains(",bounded older_apps may_be_outgrown,"));
-    assert!(csv.contains(",bounded older_apps,"));
+    assert!(csv.contains(",bounded older_apps late_actions,"));
     let reports = get("reports");
-    assert!(stage.site.ok("release export reports").contains(",bounded older_apps,"));
+    assert!(stage.site.ok("release export reports").contains(",bounded older_apps late_actions,"));
     get("phones");
     let phones = stage.site.ok("release export phones");
     assert!(phones.lines().count() > 1 && !phones.contains("older_apps"), "{phones}");
