@@ -769,6 +769,9 @@ components:
             phone_days: { $ref: "#/components/schemas/Measured", description: The time that the uploads of phones that can answer cover }
             denominator: { enum: [check_ins, phone_days], description: What each row's `base` counts }
             has_schema: { $ref: "#/components/schemas/Measured", description: The share of those phones whose app has the job's schema }
+            check_ins_unmeasured: { $ref: "#/components/schemas/U64", description: Those of the hours whose share that answered was not measured }
+            hours_unverified: { $ref: "#/components/schemas/U32", description: Those that have the caveat `unverified` }
+            extra_hours: { type: number, description: "After an outage, by how many hours each upload holds more time than usual. Otherwise 0" }
         caveats:
           type: array
           description: What else the numbers may lack. See `docs/api.md`. A change of the schema can add to these
@@ -776,12 +779,14 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, partial_uploads, older_sdks, silent_phones, domains_off, wiped_meters, coverage_pending, after_outage, unverified, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
+              kind: { enum: [bounded, partial_uploads, partial, unmeasured, older_sdks, domains_off, wiped_meters, coverage_pending, after_outage, unverified, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
               column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }
               standing: { type: string, description: Why the missing releases are not out }
               hours: { type: integer, description: That they cover }
+        answered: { $ref: "#/components/schemas/Measured", description: "The share of its check-ins that answered, from 0 to 1. Its numbers are about those phones" }
+        per: { enum: [region_phone_days, fleet_phone_days, check_ins], description: What each row's `divisor` counts }
         can_answer:
           type: [object, "null"]
           description: The share of phones whose SDK can answer the job, with a 95% interval. Null if it is unknown
@@ -868,6 +873,16 @@ components:
                 low: { $ref: "#/components/schemas/I64" }
                 high: { $ref: "#/components/schemas/I64" }
                 at_least: { type: boolean, description: Whether the count is only a lower bound }
+          partial: { type: boolean, description: "True if the phones that did not answer would add much to the row, beside its noise. Otherwise absent" }
+          phone_days: { $ref: "#/components/schemas/Measured", description: "Those of the row's own region. Absent if it has none, or they are not measured" }
+          divisor: { $ref: "#/components/schemas/Measured", description: How many of the release's `per` the row is from }
+          rates:
+            type: array
+            description: Each selected count for 1,000 of its divisor. Empty if it has no divisor
+            items:
+              type: object
+              required: [value, low, high, at_least]
+              properties: { value: { type: number }, low: { type: number }, high: { type: number }, at_least: { type: boolean } }
           base: { $ref: "#/components/schemas/Measured", description: The phone-days of its region or of the fleet; or the check-ins }
           per_1000:
             type: array

@@ -27,6 +27,15 @@ pub fn extra_hours(yesterday: &Uploads, earlier: &[Uploads]) -> f64 {
     if extra.abs() > BY_CHANCE / phones.sqrt() { extra } else { 0.0 }
 }
 
+/// Gives each hour of `day` that `is_lost` at least as many uploads as it usually had on the `earlier` days. Its phones did
+/// upload, and the log has no count of them.
+pub fn fill_in(day: &mut Uploads, earlier: &[Uploads], is_lost: impl Fn(usize) -> bool) {
+    for hour in (0..day.len()).filter(|it| is_lost(*it)) {
+        let usual = median(earlier.iter().filter(|it| total(it) > 0.0).map(|it| it[hour] as f64));
+        day[hour] = day[hour].max(usual.unwrap_or_default() as u64);
+    }
+}
+
 /// The mean, in a fleet of so many `phones`. Those that are missing are taken to have uploaded the day before.
 fn backlog(day: &Uploads, phones: f64) -> f64 {
     let of_those_who_came: f64 =

@@ -29,14 +29,15 @@ pub enum Caveat {
     Bounded,
     /// The job's arithmetic or clauses use `uploads`, which lacks the phones that add to none of its counts.
     PartialUploads,
-    /// Under 99% of phones have an SDK that can answer the job, or nothing shows how many have.
+    /// Notably many check-ins did not answer. The numbers are of those that did, and counts' upper ends allow for the rest.
+    Partial,
+    /// Nothing measured how many check-ins of some of its hours answered. They go by another day's share, if there is one.
+    Unmeasured,
+    /// Phones with version 0.1 of the SDK skip the job, and nothing measures how many do.
     OlderSdks,
-    /// Some phones checked in and did not answer, or it is not shown that every app has the job's schema. The rows that they
-    /// could add much to lack them.
-    SilentPhones,
-    /// The job reads a column of domains, so phones that do not name domains skip it. Nothing measures how many do.
+    /// The job reads a column of domains, so phones that do not name domains skip it, and nothing measures how many do.
     DomainsOff,
-    /// The job is over 28 days old, and it is not known that 99% of phones have kept their meters since it began.
+    /// The job is over 28 days old, so phones whose meters were wiped may skip it, and nothing measures how many do.
     WipedMeters,
     /// The release that measures its coverage is still to come, so it has no counts for each 1,000 yet.
     CoveragePending,
@@ -216,18 +217,21 @@ impl Caveat {
             Self::PartialUploads => "Partial uploads: this job's uploads lacks the phones that add to none of its counts, \
                                      so its arithmetic and clauses on uploads are not about all phones. Replace the job."
                 .into(),
-            Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and it is not known that 99% of \
-                                phones can answer. So its counts are lower bounds."
+            Self::Partial => "Partial: some phones checked in and did not answer, as old apps and new installations do. The \
+                              numbers are of the phones that answered. A count's upper end allows for the others, if they \
+                              are like the rest and spread like them."
                 .into(),
-            Self::SilentPhones => "Silent phones: some phones checked in and did not answer, or their apps are not shown to have \
-                                   this job's schema. All of them may belong to one row. Where a row's intervals do not allow \
-                                   for that, its counts are lower bounds, and its other numbers are of the phones that answered."
+            Self::Unmeasured => "Unmeasured: nothing measured how many check-ins of some of these hours answered, as in a \
+                                 quiet hour. They go by the last day's share, if there is one."
+                .into(),
+            Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and nothing measures how many do. So its \
+                                counts are lower bounds."
                 .into(),
             Self::DomainsOff => "Domains off: this job reads a column of domains, so phones that do not name domains skip \
                                  all of it, and nothing measures how many do. So its counts are lower bounds."
                 .into(),
-            Self::WipedMeters => "Wiped meters: a phone that opted out or was restored may skip this job for good, and it is not \
-                                  known that under 1% have. So its counts are lower bounds. A job that renews itself gets them back."
+            Self::WipedMeters => "Wiped meters: a phone that opted out or was restored may skip this job for good, and nothing \
+                                  measures how many do. So its counts are lower bounds. A job that renews itself gets them back."
                 .into(),
             Self::CoveragePending => "Coverage pending: the release that measures what this one is from is not at hand. Until it \
                                       is, there are no counts per 1,000, and the marks may change."
@@ -296,7 +300,8 @@ impl fmt::Display for Caveat {
             Self::Bounded => f.write_str("bounded"),
             Self::PartialUploads => f.write_str("partial_uploads"),
             Self::OlderSdks => f.write_str("older_sdks"),
-            Self::SilentPhones => f.write_str("silent_phones"),
+            Self::Partial => f.write_str("partial"),
+            Self::Unmeasured => f.write_str("unmeasured"),
             Self::DomainsOff => f.write_str("domains_off"),
             Self::WipedMeters => f.write_str("wiped_meters"),
             Self::CoveragePending => f.write_str("coverage_pending"),

@@ -10,7 +10,7 @@ use phone::{
     coverage::{HOURS_COVERED, MAX_DAYS_AGO, MAX_HOURS_COVERED, SCHEMA_SIZE, day_column},
 };
 use privacy::{Budget, Fraction};
-use protocol::{CheckedJob, Counter, Dimension, Domain, Job, Release, ReleaseKind, Slot, Slots};
+use protocol::{CheckedJob, Counter, Dimension, Domain, Job, Release, ReleaseKind, Row, Slot, Slots};
 use question::{CHECK_INS, Expr, Notes, Question, Sample, Value};
 
 use crate::{Interval, Schema, Total, Values, respondents, sampling::with_relative_noise};
@@ -41,10 +41,10 @@ const OTHER_SCHEMA: &str = "other_schema";
 /// The share for a job that every version of the SDK can read.
 pub const ALL: Interval = Interval { value: 1.0, low: 1.0, high: 1.0 };
 
-/// One release of a job that measures coverage.
+/// One release of a job that measures coverage, or of a roll.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Census {
-    /// Its day.
+    /// Its hours.
     pub slots: Slots,
     /// The names of each row's totals, after the first.
     counters: Vec<String>,
@@ -139,6 +139,11 @@ pub fn matters_to(job: &Job) -> bool {
         .is_ok_and(|it: Question| (it.sample.is_some() || it.whole_days) && it.from != CHECK_INS)
 }
 
+/// Whether `job` groups by [`REGION`].
+pub fn is_by_region(job: &Job) -> bool {
+    job.question.parse().is_ok_and(|it: Question| it.dimension_of(job, REGION).is_some())
+}
+
 /// Whether so few phones are left out that a count needs no mark.
 pub fn is_nearly_all(share: Interval) -> bool {
     share.value >= NEARLY_ALL && share.low >= SURELY
@@ -168,7 +173,7 @@ pub fn per_thousand(count: Interval, base: Interval) -> Option<Interval> {
 }
 
 impl Census {
-    /// From a `release` of a job that [measures](is_measured_by) coverage. `None` if too few phones answered.
+    /// From a `release` of a roll, or of a job that [measures](is_measured_by) coverage. `None` if too few phones answered.
     pub fn of(job: &CheckedJob, release: &Release) -> Option<Self> {
         let variances = &job.scheduled(release.slots)?.calibration.variances;
         let total = |(&value, &variance): (&i64, &u64)| Total {
@@ -177,9 +182,12 @@ impl Census {
             cap: 1.0,
         };
         let rows = release.rows.iter().filter(|row| row.values.len() == job.columns());
-        let mut rows: BTreeMap<_, Vec<_>> = rows
-            .map(|row| (row.cohort.number(), row.values.iter().zip(variances).map(total).collect()))
-            .collect();
+        let totals = |row: &Row| Vec::from_iter(row.values.iter().zip(variances).map(total));
+        // Honest phones name one opaque cohort between them.
+        let mut rows: BTreeMap<_, _> = match job.is_opaque() {
+            true => rows.max_by_key(|row| row.values[0]).map(|row| (Some(0), totals(row))).into_iter().collect(),
+            false => rows.map(|row| (row.cohort.number(), totals(row))).collect(),
+        };
         let labels: Option<Vec<_>> = match job.dimensions.first().map(|it| &it.domain) {
             Some(Domain::Names(names)) => {
                 Some(names.split_last()?.1.iter().cloned().map(Value::Name).collect())
@@ -187,8 +195,8 @@ impl Census {
             Some(&Domain::Range { first, count: count @ 1..=MAX_REGIONS }) => {
                 Some((first..=i64::MAX).take(count as usize - 1).map(Value::Integer).collect())
             }
+            Some(Domain::Opaque) | None => None,
             Some(_) => return None,
-            None => None,
         };
         let fleet = rows.remove(&Some(labels.as_ref().map_or(0, |it| it.len() as u64)))?;
         let region = |(at, label)| Some((label, rows.remove(&Some(at))?));
@@ -206,17 +214,15 @@ impl Census {
         share(self.fleet[0].interval(), uploads as f64)
     }
 
-    /// The share of all `uploads` that did not. Noise can make it negative.
-    pub fn share_skipping(&self, uploads: u64) -> Option<Total> {
-        let skipping = Total { value: uploads as f64 - self.fleet[0].value, ..self.fleet[0] };
-        (uploads > 0).then(|| skipping.scaled((uploads as f64).recip()))
+    /// The check-ins that answered.
+    pub fn uploads(&self) -> Total {
+        self.fleet[0]
     }
 
-    /// The share of those that answered whose app is not shown to have a schema of at least this `size`. `None` if a smaller
-    /// one was measured.
-    pub fn share_maybe_older_than(&self, size: i64) -> Option<Total> {
+    /// Those whose app is shown to have a schema of at least this `size`. `None` if a smaller one was measured.
+    pub fn with_schema(&self, size: i64) -> Option<Total> {
         let others = self.fleet[self.column(OTHER_SCHEMA).filter(|_| self.schema_size >= Some(size))?];
-        Some(others.scaled(self.fleet[0].value.max(1.0).recip()))
+        Some(Total::sum([self.fleet[0], others.scaled(-1.0)].into_iter()))
     }
 
     /// The share of those that answered whose app has the schema that `job` was made for. `None` if another schema was measured.

@@ -25,7 +25,7 @@ pub struct Interval {
 }
 
 /// One column of a released row.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Total {
     /// As released.
     pub value: f64,

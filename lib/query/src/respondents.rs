@@ -4,7 +4,7 @@
 //! the check-ins of each schema, in periods as short as a job's releases, and for as long as that job runs.
 //! See journal/counting-respondents.md.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeBounds};
 
 use phone::coverage::SCHEMA_SIZE;
 use privacy::{Budget, Fraction, METER_DAYS};
@@ -26,14 +26,20 @@ const SIZES: i64 = 4096;
 /// So many of them are below the size that the job was made for.
 const OLDER_SIZES: i64 = 1024;
 
-/// The check-ins of some hours, by their apps' schemas.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Respondents {
-    /// All of them, by the log.
-    pub check_ins: u64,
-    /// Those that answered, with their schema's size. A size that few have is withheld.
-    answers: Vec<(i64, Total)>,
+/// What a phone must have, or else it skips a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Demands {
+    /// An SDK later than version 0.1.
+    pub newer_sdk: bool,
+    /// A schema of at least this size. It is 0 if any will do.
+    pub schema: i64,
+    /// Consent to name the domains of links.
+    pub domains: bool,
 }
+
+/// One release's check-ins that answered, by the size of their apps' schemas. A size that few have is withheld.
+#[derive(Clone, Debug, PartialEq)]
+pub struct BySchema(BTreeMap<i64, Total>);
 
 /// The job that counts them for `measured`, unless that needs none. One that other jobs can share begins on the day `first`.
 pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
@@ -104,23 +110,46 @@ pub fn is_long(job: &Job) -> bool {
     job.slots.len() > 24 * METER_DAYS
 }
 
-impl Respondents {
-    /// Adds a `release` of a `job` that counts them, whose hours had so many `check_ins`.
-    pub fn add(&mut self, job: &CheckedJob, release: &Release, check_ins: u64) {
-        let Some(((least, most), scheduled)) = sizes(job).zip(job.scheduled(release.slots)) else { return };
+impl Demands {
+    /// Those of the job that measures [coverage].
+    pub const OF_COVERAGE: Self = Self { newer_sdk: true, schema: 0, domains: false };
+
+    /// Those of an engineer's `job`. `schema` is the newest that is known, which is enough for a job that names none.
+    pub fn of(job: &Job, schema: Option<&Schema>) -> Self {
+        let needed = Notes::of(job).schema_size.or(schema.map(Schema::size)).unwrap_or(i64::MAX);
+        Self {
+            newer_sdk: coverage::needs_newer_sdk(job),
+            schema: if Caveat::depends_on_apps(job) { needed } else { 0 },
+            domains: Caveat::domains_off(job, schema).is_some(),
+        }
+    }
+
+    /// Those of `job`, if it is a roll.
+    pub fn of_roll(_job: &Job) -> Option<Self> {
+        None
+    }
+
+    /// Whether every phone that meets these meets the `others` too.
+    pub fn include(self, others: Self) -> bool {
+        self.newer_sdk >= others.newer_sdk && self.schema >= others.schema && self.domains >= others.domains
+    }
+}
+
+impl BySchema {
+    /// `None` unless `job` [tells schemas apart](tells_apart).
+    pub fn of(job: &CheckedJob, release: &Release) -> Option<Self> {
+        let ((least, most), scheduled) = sizes(job).zip(job.scheduled(release.slots))?;
         let variance = scheduled.calibration.variances[0] as f64;
         let rows = release.rows.iter().filter_map(|row| {
             let size = least.checked_add_unsigned(row.cohort.number()?).filter(|it| *it <= most)?;
             Some((size, Total { value: *row.values.first()? as f64, variance, cap: 1.0 }))
         });
-        self.answers.extend(rows.collect::<BTreeMap<_, _>>());
-        self.check_ins = self.check_ins.saturating_add(check_ins);
+        Some(Self(rows.collect()))
     }
 
-    /// Those that are not shown to have answered from a schema whose size `is_wanted`. Noise can make it negative.
-    pub fn all_but(&self, is_wanted: impl Fn(i64) -> bool) -> Total {
-        let answered = Total::sum(self.answers.iter().filter(|it| is_wanted(it.0)).map(|it| it.1));
-        Total { value: self.check_ins as f64 - answered.value, ..answered }
+    /// Those that are shown to have one of these `sizes`.
+    pub fn within(&self, sizes: impl RangeBounds<i64>) -> Total {
+        Total::sum(self.0.iter().filter(|it| sizes.contains(it.0)).map(|it| *it.1))
     }
 }
 

@@ -26,10 +26,10 @@ use question::{Measure, Notes, Value, domain_name};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::{
+    answers::Answers,
     coverage::{Context, Logged},
     lacks::Lack,
     report::{label, label_rows},
-    silent::Silent,
     sql::why_refused_by_any,
     sums::{SumError, sum},
 };
@@ -242,6 +242,13 @@ pub struct ReleaseReport {
     pub coverage: Coverage,
     /// What else the numbers may lack, which their intervals do not cover. A change of the schema can add to these.
     pub caveats: Vec<Caveat>,
+    /// The share of its check-ins that answered, from 0 to 1, in the hours that it did not miss. Its numbers are about those
+    /// phones, and each count's upper end allows for the rest. `None` if it is not known.
+    #[serde(default)]
+    pub answered: Option<Interval>,
+    /// What its rows' `rates` are for each 1,000 of.
+    #[serde(default)]
+    pub per: Per,
     /// The share of phones whose SDK can answer the job, from 0 to 1. `None` if it is not known.
     #[serde(default)]
     pub can_answer: Option<Interval>,
@@ -307,6 +314,18 @@ pub struct LabelledRow {
     /// About how many of its uploads were over even the wide caps, if there surely were some.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub beyond_bounds: Option<u64>,
+    /// Whether the phones that did not [answer](ReleaseReport::answered) would add much to it, beside its noise.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub partial: bool,
+    /// Those of its own region, if it has one and they are measured. A fall shows phones that are absent from that region alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub phone_days: Option<Interval>,
+    /// How many of the report's [`Per`] it is from. `None` if that is not known, or if the job missed some hours.
+    #[serde(default)]
+    pub divisor: Option<Interval>,
+    /// For each [selected count](ReleaseReport::counts), its estimate for 1,000 of those. Empty if there is no divisor.
+    #[serde(default)]
+    pub rates: Vec<Rate>,
     /// The [phone-days or check-ins](Coverage::denominator) of its region, if it has one and they are phone-days, and otherwise
     /// of the whole fleet. `None` if they are not known, or if the job missed some hours.
     #[serde(default)]
@@ -339,7 +358,17 @@ pub struct Coverage {
     pub denominator: Denominator,
     /// The share of those phones whose app has the very schema that the job was made for, if that is measured.
     pub has_schema: Option<Interval>,
-    /// One for each of its days, if phone-days are measured.
+    /// How many of the check-ins are of hours whose share that answered was not measured.
+    #[serde(default)]
+    pub check_ins_unmeasured: u64,
+    /// How many of its hours are [unverified](Caveat::Unverified).
+    #[serde(default)]
+    pub hours_unverified: u32,
+    /// By how many hours each upload holds [more time](query::backlog) than usual. It is 0 unless that is notable, and in a
+    /// sum it is that of the release where it is most.
+    #[serde(default)]
+    pub extra_hours: f64,
+    /// Those that have the phone-days of its hours, if all are measured.
     #[serde(skip)]
     pub censuses: Vec<Arc<Census>>,
     /// The check-ins of each hour, so that a sum has none twice.
@@ -351,15 +380,45 @@ pub struct Coverage {
     /// Whether its job gets a day [only after its actions](query::days::awaits_actions).
     #[serde(skip)]
     pub awaits_actions: bool,
-    /// Whether its uploads hold notably [more or less time](query::backlog) than usual.
-    #[serde(skip)]
-    pub is_after_outage: bool,
     /// Whether the schema is newer than its job. Apps that have the job's schema then drop the newer values that it covers.
     #[serde(skip)]
     pub has_grown: bool,
-    /// The check-ins that did not answer its job.
+    /// How many check-ins answered its job.
     #[serde(skip)]
-    pub silent: Silent,
+    pub answers: Answers,
+}
+
+/// What a job's rates are for each 1,000 of, in releases of every length.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Per {
+    /// Days of one phone each, in the row's own region.
+    RegionPhoneDays,
+    /// The same in the whole fleet, whichever phones the row is about.
+    FleetPhoneDays,
+    /// Uploads, whatever time each covers.
+    #[default]
+    CheckIns,
+}
+
+impl Per {
+    /// That of `job`. A sum over its regions has the fleet's.
+    pub fn of(job: &Job) -> Self {
+        match (query::coverage::matters_to(job), query::coverage::is_by_region(job)) {
+            (true, true) => Self::RegionPhoneDays,
+            (true, false) => Self::FleetPhoneDays,
+            (false, _) => Self::CheckIns,
+        }
+    }
+
+    /// Its name in JSON and in exports.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::RegionPhoneDays => "region_phone_days",
+            Self::FleetPhoneDays => "fleet_phone_days",
+            Self::CheckIns => "check_ins",
+        }
+    }
 }
 
 /// What counts are divided by.

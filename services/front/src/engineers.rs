@@ -1,5 +1,6 @@
 //! The server of the engineers' [`api`](crate::api). It answers from the mirror, and writes to the ledger.
 
+pub(crate) mod answers;
 mod auth;
 mod clauses;
 pub(crate) mod coverage;
@@ -11,6 +12,7 @@ pub(crate) mod held_back;
 mod instalments;
 mod jobs;
 pub(crate) mod lacks;
+mod measured;
 mod measuring;
 mod metrics;
 mod publish;
@@ -19,7 +21,6 @@ pub(crate) mod report;
 mod room;
 mod schema;
 mod series;
-pub(crate) mod silent;
 mod sources;
 pub(crate) mod sql;
 pub(crate) mod sums;

@@ -16,7 +16,7 @@ use super::report::Columns;
 use crate::api::{Coverage, LabelledRow, ReleaseReport};
 
 /// Phones whose events are in no release are taken to have had from none to so many times the others' in a day.
-pub(super) const UNSEEN_PHONES_AT_MOST: f64 = 3.0;
+const UNSEEN_PHONES_AT_MOST: f64 = 3.0;
 
 /// The releases of one such job.
 pub(super) struct Instalments<'a> {
@@ -34,7 +34,7 @@ pub(super) struct Instalments<'a> {
 
 /// What a sum of released instalments lacks, and what it is from.
 pub(super) struct Completion {
-    /// The events in withheld instalments, as a multiple of those in released ones.
+    /// The events in withheld instalments and in dropped days, as a multiple of those in released ones.
     pub withheld: Interval,
     /// All that have come in.
     pub phone_days: Option<Interval>,
@@ -78,7 +78,7 @@ impl LabelledRow {
             let Interval { value, high, .. } = more(count.interval(), count.at_least);
             (count.value, count.high) = (value.round() as i64, high.ceil() as i64);
         }
-        self.per_1000.iter_mut().for_each(|rate| rate.interval = more(rate.interval, rate.at_least));
+        self.per_1000.iter_mut().chain(&mut self.rates).for_each(|rate| rate.interval = more(rate.interval, rate.at_least));
     }
 }
 
@@ -140,12 +140,17 @@ impl<'a> Instalments<'a> {
         let days =
             self.days.iter().filter(|(it, _)| label(self.by_day.dimension).is_none_or(|own| own == *it));
         let instalments = || days.clone().flat_map(|(_, day)| self.of(*day));
+        let is_final = instalments().filter(|(_, it)| is_answered(it)).count()
+            == days.clone().count() * MAX_DAYS_AGO as usize;
+        let mut withheld = withheld.fold(Interval::exactly(0.0), Interval::plus).scaled(uploads.recip());
+        if is_final {
+            withheld.high += (1.0 + withheld.high) * dropped(instalments().map(|it| it.1));
+        }
         Completion {
-            withheld: withheld.fold(Interval::exactly(0.0), Interval::plus).scaled(uploads.recip()),
+            withheld,
             phone_days: phone_days(instalments(), self.region.and_then(label)),
             cohorts: cohorts.len() as u64,
-            is_final: instalments().filter(|(_, it)| is_answered(it)).count()
-                == days.clone().count() * MAX_DAYS_AGO as usize,
+            is_final,
         }
     }
 
@@ -212,6 +217,17 @@ fn phone_days<'a>(
         }
     }
     Some(coverage::sum(whole.into_iter()).plus(partial))
+}
+
+/// The most phone-days that were too old to send, as a multiple of those that were sent, in a week or more of `releases`. Phones
+/// report the hours of those days all the same. It is 0 unless there surely are some.
+fn dropped<'a>(releases: impl Iterator<Item = &'a ReleaseReport>) -> f64 {
+    let censuses: BTreeMap<_, _> = releases.flat_map(|it| &it.coverage.censuses).map(|it| (it.slots, it)).collect();
+    let hours = Total::sum(censuses.values().filter_map(|it| it.phone_days(None)));
+    let days = censuses.values().flat_map(|it| (1..=MAX_DAYS_AGO).filter_map(|ago| it.of_day(None, ago, false)));
+    let days = Total::sum(days);
+    let gap = coverage::sum([Total::sum([hours, days.scaled(-1.0)].into_iter())].into_iter());
+    if gap.value > 0.0 && days.value > 0.0 { gap.high / days.value } else { 0.0 }
 }
 
 /// How many of the phone-days that were `sent` came with an answer. Any or none of the missed hours' check-ins may have lacked one.

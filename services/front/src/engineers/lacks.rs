@@ -1,10 +1,14 @@
 //! What a row lacks, and the marks that its numbers get for it. Every row of every release and sum comes through here. No I/O.
 
 use query::{Caveat, Interval, coverage};
+use question::Formula;
 use serde::{Deserialize, Serialize};
 
-use super::{report::Columns, silent::Cause};
-use crate::api::{Denominator, Estimate, LabelledRow, Rate, ReleaseReport};
+use super::{
+    answers::{is_too_few, reaches, says_who_answered},
+    report::Columns,
+};
+use crate::api::{Denominator, Estimate, LabelledRow, Per, Rate, ReleaseReport};
 
 /// Something that a row's numbers leave out, or may, and that their intervals do not cover. Its counts are then lower
 /// bounds, and its rates, averages and percentiles are of the rest.
@@ -37,10 +41,11 @@ impl Lack {
             // Only some rows lack these, or one column does.
             Caveat::Unlisted { .. }
             | Caveat::WithheldCohorts
-            | Caveat::SilentPhones
             | Caveat::MissingReleases { .. }
             | Caveat::PartialUploads
             | Caveat::Outgrown { .. } => None,
+            // Intervals allow for these, unless too few answered.
+            Caveat::Partial | Caveat::Unmeasured => None,
             // These are about what the counts are divided by.
             Caveat::CoveragePending | Caveat::AfterOutage => None,
             // Its numbers may be wrong either way.
@@ -51,53 +56,99 @@ impl Lack {
     }
 }
 
+/// The time that a row's counts are from.
+#[derive(Clone, Copy)]
+pub(super) struct Exposure {
+    /// Those of its region if it has one, and otherwise of the fleet.
+    pub phone_days: Option<Interval>,
+    pub has_region: bool,
+    /// Whether its events are those of the report's check-ins, so that it can be divided by them.
+    pub is_of_check_ins: bool,
+}
+
 impl ReleaseReport {
-    /// Gives `row` what it lacks, which is its `own`, what the caveats say and any silent phones that its intervals do not allow
-    /// for. Then divides its counts by its `base`.
+    /// The share of the result that one of its caveats concerns, if that is known.
+    pub fn size_of(&self, caveat: &Caveat) -> Option<f64> {
+        let of_hours = |hours: u32| Some((f64::from(hours) / f64::from(self.slots.len())).min(1.0));
+        match caveat {
+            Caveat::Partial => self.answered.map(|it| 1.0 - it.value),
+            Caveat::Unmeasured => {
+                Some((self.coverage.check_ins_unmeasured as f64 / self.coverage.check_ins as f64).min(1.0))
+            }
+            Caveat::MissingReleases { hours, .. } => of_hours(*hours),
+            Caveat::Unverified => of_hours(self.coverage.hours_unverified),
+            Caveat::AfterOutage => Some(self.coverage.extra_hours.abs() / 24.0),
+            _ => None,
+        }
+    }
+
+    /// Says who answered, by its coverage.
+    pub(super) fn set_answered(&mut self) {
+        let answers = &self.coverage.answers;
+        if answers.check_ins() > 0 {
+            self.caveats.retain(|it| !says_who_answered(it));
+            self.caveats.extend(answers.caveats(self.caveats.contains(&Caveat::CoveragePending)));
+        }
+        (self.answered, self.coverage.check_ins_unmeasured) = (answers.share(), answers.unmeasured());
+    }
+
+    /// Gives `row` what it lacks, which is its `own` and what the caveats say. Then divides its counts by its `exposure`, and
+    /// has their upper ends allow for the phones that did not answer.
     pub(super) fn finish(
         &self,
         row: &mut LabelledRow,
         columns: &Columns,
-        base: Option<Interval>,
+        exposure: Exposure,
         own: &[(Lack, bool)],
     ) {
-        let mut silent = self.coverage.silent.allowance(row, columns);
-        if self.caveats.iter().any(|it| Lack::of(it) == Some(Lack::Phones)) {
-            // Its intervals are for the phones that answered.
-            silent.allowed.clear();
-        }
-        silent.widen(row, columns, &self.columns);
+        let least = self.coverage.answers.least_share();
         let own = own
             .iter()
             .copied()
-            .chain([(Lack::Events, row.beyond_bounds.is_some()), (Lack::Phones, !silent.lacked.is_empty())]);
+            .chain([(Lack::Events, row.beyond_bounds.is_some()), (Lack::Phones, is_too_few(least))]);
         let own = own.filter_map(|(lack, is_lacking)| is_lacking.then_some(lack));
         row.lacks = self.caveats.iter().filter_map(Lack::of).chain(own).collect();
-        row.base = base.filter(|it| it.low > 0.0 && !self.caveats.contains(&Caveat::CoveragePending));
-        let is_low = silent.lacked.contains(&Cause::App) || row.lacks.iter().any(|it| self.is_in_base(*it));
-        let base = row.base.map(|it| match self.coverage.denominator {
-            Denominator::CheckIns => it,
-            Denominator::PhoneDays => silent.with_days(it),
-        });
-        let rate = |count: Estimate| {
-            let interval = coverage::per_thousand(count.interval(), base?)?;
-            Some(Rate { interval, at_least: count.at_least || is_low })
-        };
-        row.per_1000 = self.counts().filter_map(|at| rate(row.estimates[at])).collect();
+        self.divide(row, exposure);
+
+        for (formula, found) in columns.formulas().zip(&mut row.measures) {
+            // It is for each 1,000 phones that checked in.
+            if let (Formula::Hourly { .. }, Some(found), false) = (formula, found, is_too_few(least)) {
+                found.high /= least;
+            }
+        }
+        for at in columns.counts() {
+            let count = &mut row.estimates[at];
+            count.high = count.high.max(reaches(count.interval(), least).high.ceil() as i64);
+            row.partial |= self.coverage.answers.are_notable_in(count.interval());
+        }
         let is_low = row.lacks.iter().any(|it| *it != Lack::Events);
         row.estimates.iter_mut().for_each(|count| count.at_least |= is_low);
     }
 
-    /// Whether a base has the phones whose events the counts `lack`, so that counts for each 1,000 are too low as well.
-    fn is_in_base(&self, lack: Lack) -> bool {
-        match lack {
-            Lack::Cohorts | Lack::Values => true,
-            // Phones with an older SDK skip the job that measures phone-days, too.
-            Lack::Phones => {
-                let has_days = |it: &Caveat| Lack::of(it) == Some(Lack::Phones) && *it != Caveat::OlderSdks;
-                self.coverage.denominator == Denominator::CheckIns || self.caveats.iter().any(has_days)
-            }
-            Lack::Hours | Lack::Instalments | Lack::Events => false,
-        }
+    fn divide(&self, row: &mut LabelledRow, Exposure { phone_days, has_region, is_of_check_ins }: Exposure) {
+        let is_settled = !self.caveats.contains(&Caveat::CoveragePending);
+        let check_ins = is_of_check_ins.then(|| Interval::exactly(self.coverage.check_ins as f64));
+        let [phone_days, check_ins] = [phone_days, check_ins].map(|it| it.filter(|it| it.low > 0.0 && is_settled));
+        let (answers, holds_back) = (&self.coverage.answers, self.caveats.contains(&Caveat::MayHoldBack));
+        // These are in neither the counts nor the share, and are in what the counts are divided by.
+        let is_low = row.lacks.contains(&Lack::Cohorts)
+            || row.lacks.contains(&Lack::Values)
+            || holds_back
+            || self.caveats.contains(&Caveat::DomainsOff);
+        let rates = |divisor: Option<Interval>, least: f64| {
+            let rate = |count: Estimate| {
+                let interval = coverage::per_thousand(reaches(count.interval(), least), divisor?)?;
+                Some(Rate { interval, at_least: count.at_least || is_low || is_too_few(least) })
+            };
+            Vec::from_iter(self.counts().filter_map(|at| rate(row.estimates[at])))
+        };
+        let by_days = (phone_days, rates(phone_days.map(|it| answers.with_all_days(it)), answers.least_share_of_days()));
+        let by_check_ins = (check_ins, rates(check_ins, answers.least_share()));
+        (row.base, row.per_1000) = match self.coverage.denominator {
+            Denominator::CheckIns if is_of_check_ins => by_check_ins.clone(),
+            _ => by_days.clone(),
+        };
+        (row.divisor, row.rates) = if self.per == Per::CheckIns { by_check_ins } else { by_days };
+        row.phone_days = phone_days.filter(|_| has_region);
     }
 }

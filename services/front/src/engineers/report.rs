@@ -2,13 +2,13 @@
 
 use protocol::{CheckedJob, CohortKey, Day, Domain, Hash, Job, Release, Row, Scheduled};
 use query::{
-    Caveat, Estimated, Estimator, Interval, Total, coverage,
+    Caveat, Estimated, Estimator, Interval, Total, Z_95, coverage,
     days::{self, ByDay},
 };
 use question::{CHECK_INS, Formula, Measure, Notes, Question, Term, Value, domain_name};
 
-use super::silent::Cause;
-use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Lack, ReleaseReport};
+use super::lacks::Exposure;
+use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Lack, Per, ReleaseReport};
 
 /// The numbers of a labelled row. First come the release's own columns, with an estimate in place of each wide total.
 /// Then come those wide totals, as they were released.
@@ -25,8 +25,6 @@ pub(crate) struct Columns {
     sources: Vec<usize>,
     /// For each of the release's columns, whether it is only a lower bound.
     is_bounded: Vec<bool>,
-    /// For each of those, the most that one upload adds to a cohort.
-    caps: Vec<u32>,
     notes: Notes,
     pub rollup: bool,
 }
@@ -68,7 +66,9 @@ pub fn label_rows(
         hours_missed,
         coverage,
         caveats: [Caveat::of(job), caveats].concat(),
+        answered: None,
         can_answer: None,
+        per: Per::of(job),
         numbers,
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
         columns: columns.described(&scheduled.calibration.variances),
@@ -80,11 +80,9 @@ pub fn label_rows(
         totals: Vec::new(),
         left_out: Vec::new(),
     };
-    if columns.has_every_answer && hours_missed == 0 {
-        let rows = release.rows.iter().map(level_and_totals).filter(|it| it.0 == 0);
-        let answered = Total::sum(rows.map(|it| it.1[0]));
-        let others = Total { value: report.coverage.check_ins as f64 - answered.value, ..answered };
-        report.coverage.silent.limit_to(release.slots, others);
+    if columns.has_every_answer && !columns.is_bounded[0] && hours_missed == 0 {
+        let uploads = release.rows.iter().map(level_and_totals).map(|(level, totals)| (level, totals[0]));
+        report.count_own_answers(job, &columns, &Vec::from_iter(uploads));
     }
     report.set_shares(job, can_answer);
     for row in shown {
@@ -95,19 +93,24 @@ pub fn label_rows(
         let mut row =
             LabelledRow { cohort, ..columns.row(&estimator.row(level, &totals), &totals, labels, &report) };
         let region = columns.region.and_then(|at| row.labels.get(at).cloned());
-        let mut base = report.base(region.as_ref());
+        let mut phone_days = report.coverage.phone_days_of(region.as_ref());
         if let Some(by_day) = columns.by_day {
             let Value::Integer(days_ago @ 1..=7) = row.labels[by_day.dimension] else { continue };
             row.labels[by_day.dimension] =
                 days::label(Day(release.slots.start.day().0.saturating_sub(days_ago as u32)));
-            base = base
+            phone_days = phone_days
                 .and(report.coverage.of_instalment(region.as_ref(), days_ago as u32))
                 .map(Total::interval);
         }
+        let exposure = Exposure {
+            phone_days: phone_days.filter(|_| hours_missed == 0),
+            has_region: region.is_some(),
+            is_of_check_ins: hours_missed == 0 && columns.by_day.is_none(),
+        };
         report.finish(
             &mut row,
             &columns,
-            base,
+            exposure,
             &[(Lack::Hours, hours_missed > 0), (Lack::Instalments, columns.by_day.is_some())],
         );
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
@@ -151,7 +154,6 @@ impl Columns {
             cohorts_of_an_upload: job.max_cohorts / question.as_ref().map_or(1, |it| it.levels(job) as u32),
             sources: (0..job.columns()).chain(notes.pairs.iter().map(|pair| pair.wide)).collect(),
             is_bounded: Caveat::bounded_columns(job),
-            caps: [1].into_iter().chain(job.counters.iter().map(|it| it.cap)).collect(),
             rollup: question.is_some_and(|it| it.rollup),
             notes,
         }
@@ -174,21 +176,12 @@ impl Columns {
                 |it| matches!(*it, Formula::Ratio { numerator, denominator, .. } if numerator == at || denominator == at),
             )
         };
-        (0..self.caps.len()).filter(move |at| *at == 0 || self.is_in_result(*at) || is_divided(*at))
-    }
-
-    /// The most that one upload adds to the number at this place.
-    pub(super) fn cap(&self, at: usize) -> f64 {
-        self.caps[self.sources[at]].into()
+        (0..self.is_bounded.len()).filter(move |at| *at == 0 || self.is_in_result(*at) || is_divided(*at))
     }
 
     /// One for each measure of a row, before the job's arithmetic.
     pub(super) fn formulas(&self) -> impl Iterator<Item = &Formula> {
         self.notes.measures.iter().map(|it| &it.formula)
-    }
-
-    pub(super) fn has_percentile(&self) -> bool {
-        self.formulas().any(|it| matches!(it, Formula::Percentile { .. }))
     }
 
     /// The numbers of a row of `report`, which are `estimated` from these `totals`.
@@ -211,7 +204,7 @@ impl Columns {
         let measure = |Measure { formula, .. }: &Measure| {
             let scale = if matches!(formula, Formula::Hourly { .. }) { 1000.0 / phones } else { 1.0 };
             let is_known =
-                !(report.coverage.is_after_outage && query::rests_on_backlog(formula, report.slots, &labels));
+                !(report.coverage.is_after_outage() && query::rests_on_backlog(formula, report.slots, &labels));
             Some(estimated.measure(formula, report.slots, &labels).filter(|_| is_known)?.scaled(scale))
         };
         let mut row = LabelledRow {
@@ -230,6 +223,10 @@ impl Columns {
             cohorts_withheld: None,
             beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
             labels,
+            partial: false,
+            phone_days: None,
+            divisor: None,
+            rates: Vec::new(),
             base: None,
             per_1000: Vec::new(),
         };
@@ -296,21 +293,29 @@ impl ReleaseReport {
         Self { threshold: self.threshold.saturating_add(excess), ..self }
     }
 
-    /// Sets the share of phones that can answer its `job`, from what is `measured`, and the caveats that go by shares.
+    /// For a job whose `uploads`, each with its level of subtotals, count every check-in that answers.
+    fn count_own_answers(&mut self, job: &Job, columns: &Columns, uploads: &[(usize, Total)]) {
+        let at = |level: usize| uploads.iter().filter(move |it| it.0 == level).map(|it| it.1);
+        let (count, withheld) = match at(job.dimensions.len()).next() {
+            Some(all) => (all, None),
+            None => {
+                let withheld = columns.cohorts(job, 0..job.dimensions.len()).saturating_sub(at(0).count() as u64);
+                let each = self.threshold as f64 + Z_95 * self.columns[0].standard_deviation;
+                (Total::sum(at(0)), Some(withheld as f64 * each))
+            }
+        };
+        self.coverage.answers = std::mem::take(&mut self.coverage.answers).with_own(count, withheld);
+    }
+
+    /// Sets the shares of phones that answered its `job` and that could, if that is `measured`, and the caveats that go by shares.
     fn set_shares(&mut self, job: &Job, measured: Option<Interval>) {
+        self.set_answered();
         self.can_answer = if coverage::needs_newer_sdk(job) { measured } else { Some(coverage::ALL) };
-        if !self.can_answer.is_some_and(coverage::is_nearly_all) {
-            self.caveats.push(Caveat::OlderSdks);
-        }
-        let has_any = |cause| self.coverage.silent.has_any(cause);
-        if has_any(Cause::App) || has_any(Cause::Sdk) && !self.caveats.contains(&Caveat::OlderSdks) {
-            self.caveats.push(Caveat::SilentPhones);
-        }
         if self.caveats.contains(&Caveat::DomainsOff) {
             self.can_answer = None;
         }
         let is_hourly = |it: &Measure| matches!(it.formula, Formula::Hourly { .. });
-        if self.coverage.is_after_outage
+        if self.coverage.is_after_outage()
             && Caveat::depends_on_backlog(job)
             && (self.coverage.denominator == Denominator::CheckIns
                 || Notes::of(job).measures.iter().any(is_hourly))
@@ -320,11 +325,6 @@ impl ReleaseReport {
         if !self.coverage.has_grown && self.coverage.has_schema.is_some_and(coverage::is_nearly_all) {
             self.caveats.retain(|it| ![Caveat::OlderApps, Caveat::MayBeOutgrown].contains(it));
         }
-    }
-
-    /// The base of a row that counts by the time of the upload.
-    pub(super) fn base(&self, region: Option<&Value>) -> Option<Interval> {
-        self.coverage.base(region).filter(|_| self.hours_missed == 0)
     }
 }
 

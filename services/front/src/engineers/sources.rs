@@ -6,16 +6,16 @@ use ledger_client::given_up;
 use privacy::METER_DAYS;
 use protocol::{Catalog, CheckedJob, Day, Job, Release, ReleaseEntry, Scheduled, Slot, Slots};
 use query::{
-    Caveat,
     coverage::{self, Census},
-    respondents,
+    respondents::{self, Demands},
 };
-use question::Notes;
 
-use super::{coverage::uploads_in, releases::charged};
+use super::{coverage::uploads_in, measured::Asked, releases::charged};
 
 /// An older measurement says too little about who can answer.
 const FRESH_HOURS: u32 = 7 * 24;
+/// Noise passes so many standard deviations less than once in a million.
+const SURE: f64 = 5.0;
 
 /// A charged release of a job that measures coverage or counts respondents.
 #[derive(Clone)]
@@ -34,16 +34,6 @@ pub(super) struct Sources {
     pub charged: Vec<Source>,
     /// The slots of those that are still to be charged, and whether each [is ample](is_ample).
     pub coming: BTreeMap<Slots, bool>,
-}
-
-/// The schema that an app must have, so that it keeps no rows from a job.
-#[derive(Clone, Copy)]
-pub(super) struct Needed {
-    pub size: i64,
-    /// Otherwise the job may have been made for a larger one, and only a fleet with one schema is shown to be whole.
-    pub is_enough: bool,
-    /// Whether another job was made for a smaller schema, so that there have been apps with one.
-    pub follows_older: bool,
 }
 
 impl Source {
@@ -70,35 +60,31 @@ impl Sources {
         found
     }
 
-    /// Those of respondents that lie within `slots`, have check-ins enough to show anything, and tell apart the schema of
-    /// this `size`. They are all of one job, which if possible began no later than `since`.
-    pub fn of_respondents(catalog: &Catalog, slots: Slots, size: Option<i64>, since: Option<Slot>) -> Self {
-        let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(slots));
+    /// Those that lie within `slots`, have check-ins enough to show anything, and count only phones that can answer what is
+    /// `asked`. They are all of one job: a roll, or a count by schema.
+    pub fn of_rolls(catalog: &Catalog, slots: Slots, asked: Asked) -> Self {
+        let (demands, since) = (asked.demands, asked.since(slots));
+        let by_schema =
+            |job: &Job| !demands.domains && respondents::tells_apart(job, (demands.schema > 0).then_some(demands.schema));
         let is_useful =
             |it: &Scheduled<'_>| slots.covers(it.slots) && is_ample(it, uploads_in(catalog, it.slots));
         let of = |job: &Arc<CheckedJob>| {
             let mut found = Self::default();
             found.add(catalog, job, slots, is_useful);
-            let all = found.charged.iter().map(|it| it.entry.slots).chain(found.coming.keys().copied());
-            let uploads = all.map(|it| uploads_in(catalog, it)).fold(0, u64::saturating_add);
+            let coming = found.coming.keys().map(|it| uploads_in(catalog, *it));
+            let uploads = coming.fold(found.check_ins(), u64::saturating_add);
             let is_as_old = uploads > 0 && since.is_some_and(|it| job.slots.start <= it);
-            (Reverse((is_as_old, uploads, job.releases[0].length, job.slots.start)), found)
+            let fit = (asked.is_met_by(job), by_schema(job), coverage::is_by_region(job) == asked.is_by_region);
+            (Reverse((is_as_old, uploads, fit, job.releases[0].length, job.slots.start)), found)
         };
-        let each = jobs.filter(|it| respondents::tells_apart(it, size)).map(of);
-        each.min_by_key(|it| it.0).map(|it| it.1).unwrap_or_default()
+        let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(slots));
+        let each = jobs.filter(|it| by_schema(it) || Demands::of_roll(it).is_some_and(|it| it.include(demands)));
+        each.map(of).min_by_key(|it| it.0).map(|it| it.1).unwrap_or_default()
     }
 
-    /// Whether `slots` have check-ins enough to be counted, but the job that was logged to count them for `job` begins only at
-    /// the next midnight, as one that renews must.
-    pub fn are_too_early(catalog: &Catalog, job: &CheckedJob, slots: Slots) -> bool {
-        let (midnight, uploads) = (slots.start.day().slots().end, uploads_in(catalog, slots));
-        let next = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.start == midnight);
-        let mut own = next.filter(|it| respondents::serves(it, job) && Notes::of(it).renewal_of.is_none());
-        own.any(|it| {
-            let first = it.scheduled(Slots::starting(midnight, it.releases[0].length));
-            catalog.index_of(&it.id()) < catalog.index_of(&job.id())
-                && first.is_some_and(|it| is_ample(&it, uploads))
-        })
+    /// All the uploads of the hours of those that are charged.
+    pub fn check_ins(&self) -> u64 {
+        self.charged.iter().map(|it| it.uploads).fold(0, u64::saturating_add)
     }
 
     /// The last that ends by `end`, unless that was long before.
@@ -141,28 +127,8 @@ impl Sources {
     }
 }
 
-impl Needed {
-    /// By the jobs that began before `end`, so that later ones change nothing. `None` if any app will do.
-    ///
-    /// An earlier compiler named no schema in a job on check-ins. Schemas only grow, so that of a job made since is enough.
-    pub fn by(catalog: &Catalog, job: &CheckedJob, end: Slot) -> Option<Self> {
-        Caveat::depends_on_apps(job).then_some(())?;
-        let begun = catalog.jobs().values().filter(|it| it.job.slots.start < end);
-        let sizes = Vec::from_iter(begun.filter_map(|it| match Notes::of(&it.job) {
-            Notes { schema_size: Some(size), renewal_of: None, .. } => Some((size, it.job.id())),
-            _ => None,
-        }));
-        let enough = Notes::of(job).schema_size.or_else(|| {
-            let earlier = |id: &_| Notes::of(&catalog.jobs().get(id)?.job).renewal_of;
-            let made = catalog.index_of(&std::iter::successors(Some(job.id()), earlier).last()?)?;
-            sizes.iter().filter(|it| catalog.index_of(&it.1) > Some(made)).map(|it| it.0).min()
-        });
-        let size = enough.or(sizes.iter().map(|it| it.0).max())?;
-        Some(Self { size, is_enough: enough.is_some(), follows_older: sizes.iter().any(|it| it.0 < size) })
-    }
-}
-
 /// Whether a cohort of all its so many `uploads` is sure to be in `release`.
 pub(super) fn is_ample(release: &Scheduled<'_>, uploads: u64) -> bool {
-    uploads / 2 >= release.calibration.threshold
+    let noise = (release.calibration.variances[0] as f64).sqrt();
+    uploads as f64 >= release.calibration.threshold as f64 + SURE * noise
 }

@@ -13,13 +13,14 @@ use query::{
 use question::{Formula, Notes, Term, Value};
 
 use super::{
+    answers::Answers,
     coverage::least,
     gaps::{Gaps, spanning},
     instalments::{Completion, Instalments},
     report::{Columns, noisy},
-    silent::Silent,
+    lacks::Exposure,
 };
-use crate::api::{Coverage, LabelledRow, Lack, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection};
+use crate::api::{Coverage, LabelledRow, Lack, Per, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection};
 
 /// Why some releases cannot be added up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -146,12 +147,13 @@ impl Adding<'_> {
             Instalments::new((self.job, self.columns), reports.clone(), gaps.period, selection.starts());
         if let Some(days) = &days {
             (report.slots, report.coverage.phone_days) = (days.slots()?, days.phone_days());
-            let silent = reports.clone().filter(|it| it.was_asked()).map(|it| &it.coverage.silent);
-            report.coverage.silent = Silent::of_days(report.slots.days_touched(), silent);
             // A day goes by the release of its first instalment.
             let period = Slots::starting(report.slots.start.plus(24), report.slots.len());
             let firsts = reports.filter(|it| period.covers(it.slots));
             report.coverage.check_ins = Coverage::sum(firsts.clone().map(|it| &it.coverage)).check_ins;
+            if report.coverage.check_ins > 0 {
+                report.coverage.answers = Answers::sum(firsts.clone().map(|it| &it.coverage.answers));
+            }
             let awaited = not_out
                 .iter()
                 .filter(|it| period.covers(it.slots) && it.standing != ReleaseStanding::NotCollected);
@@ -160,6 +162,7 @@ impl Adding<'_> {
                 answered.chain(awaited.map(|it| it.slots.len())).fold(period.len(), u32::saturating_sub);
             report.job = firsts.map(|it| it.job).next_back().unwrap_or(report.job);
         }
+        report.set_answered();
         let keeps_date = self.columns.by_day.is_some_and(|it| self.kept.contains(&it.dimension));
         match days.as_ref().filter(|it| keeps_date && it.days.len() > 1) {
             // Each day is made by itself, so that it reads the same whichever others are asked for.
@@ -190,6 +193,10 @@ impl Adding<'_> {
             slots: gaps.period,
             hours_missed: answered.chain([gaps.hours()]).fold(gaps.period.len(), u32::saturating_sub),
             can_answer: least(reports.clone().map(|it| it.can_answer)),
+            per: match last.per {
+                Per::RegionPhoneDays if !self.kept.iter().any(|at| Some(*at) == self.columns.region) => Per::FleetPhoneDays,
+                per => per,
+            },
             coverage: Coverage::sum(reports.clone().map(|it| &it.coverage)),
             caveats: gaps.caveats().collect(),
             dimensions: self.kept.iter().map(|at| last.dimensions[*at].clone()).collect(),
@@ -255,11 +262,11 @@ impl Adding<'_> {
             let region = region.and_then(|at| row.labels.get(at).cloned());
             let by_upload = || Completion {
                 withheld: Interval::exactly(0.0),
-                phone_days: report.coverage.base(region.as_ref()).filter(|_| is_answered),
+                phone_days: report.coverage.phone_days_of(region.as_ref()).filter(|_| is_answered),
                 cohorts: sum.rows.len() as u64,
                 is_final: true,
             };
-            let Completion { withheld, phone_days: base, cohorts, is_final } =
+            let Completion { withheld, phone_days, cohorts, is_final } =
                 days.map_or_else(by_upload, |it| it.complete(&sum.rows, kept));
             row.cohorts_withheld = (cohorts < whole && !job.is_opaque()).then(|| whole - cohorts);
             // A withheld cohort's count is unknown, and not zero.
@@ -269,7 +276,8 @@ impl Adding<'_> {
                 (Lack::Values, lacks_values),
                 (Lack::Instalments, !is_final),
             ];
-            report.finish(&mut row, columns, base, &lacks);
+            let is_of_check_ins = days.is_none() && is_answered;
+            report.finish(&mut row, columns, Exposure { phone_days, has_region: region.is_some(), is_of_check_ins }, &lacks);
             row.allow_for(withheld, columns);
             if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
         }

@@ -5,16 +5,20 @@ use std::collections::BTreeMap;
 
 use privacy::Noise;
 use protocol::{CheckedJob, CohortKey, Day, Hash, Release, ReleaseEntry, Row, Slot};
-use query::{Caveat, Schema};
+use query::{Caveat, Schema, respondents::Demands};
 use question::{Notes, Question, Value};
 
-use super::super::sources::Source;
+use super::super::{
+    measured::{Asked, Part, Period},
+    sources::{Source, Sources, is_ample},
+};
 use crate::api::{
     Context, Coverage, Estimate, Export, Format, Logged, Rate, ReleaseReport, ReleaseStanding,
     ReleaseSummary, Selection, label, sum,
 };
 
 mod fleets;
+mod shares;
 
 const SCHEMA: &str = "column = [{ name = 'region', of = 'phone', from = 0, to = 2 }, \
                                 { name = 'platform', of = 'phone', from = 0, to = 1 }, \
@@ -138,12 +142,23 @@ impl Jobs {
             ..Coverage::default()
         };
         let context = Context { can_answer: None, coverage, caveats, hours_missed };
-        let logged = Logged::measured_by(
-            job,
-            context,
-            source(measuring, measured.0, measured.1),
-            source(counting, day, fleet),
-        );
+        let (census_of, counted) = (source(measuring, measured.0, measured.1), source(counting, day, fleet));
+        let period = |source: &Source, census, charged| Period {
+            slots: source.entry.slots,
+            check_ins: source.uploads,
+            census,
+            rolls: Sources { charged, ..Sources::default() },
+        };
+        let is_ample = is_ample(&counting.scheduled(day.slots()).unwrap(), check_ins);
+        let (rolls, is_own) = (Vec::from_iter(is_ample.then(|| counted.clone())), measured.0 == day);
+        let part = Part {
+            own: period(&counted, is_own.then(|| census_of.clone()), rolls),
+            last_day: (!is_own).then(|| period(&census_of, Some(census_of.clone()), Vec::new())),
+            awaits_census: false,
+        };
+        let (demands, is_by_region) = (Demands::of(job, None), query::coverage::is_by_region(job));
+        let asked = Some(Asked { demands, start: job.slots.start, is_by_region, follows_older: true });
+        let logged = Logged { context, asked, parts: vec![part], ..Logged::default() };
         let asked =
             |it: &Crowd| (if it.has_old_app { 0 } else { it.warned - missed(it.warned) }, it.warnings);
         let release = release(job, day, fleet, asked, noise);
@@ -361,67 +376,54 @@ fn a_replaced_jobs_having_drops_no_rows_and_each_exported_day_has_its_own_headin
     assert_eq!(Vec::from_iter(found), [0, 0, 0, 0, 1, 1]);
 }
 
-/// Under 1% of phones skip the job, and they are three quarters of one cohort.
+/// No share can tell where the absent belong. The count is of the phones that answered, and the phone-days beside it show the fall.
 #[test]
-fn a_cohort_that_has_all_of_the_few_silent_phones_lacks_them_and_a_far_larger_one_allows_for_them() {
-    let small = Crowd { region: 1, platform: 1, phones: 2000, warned: 2000, warnings: 2, ..CALM };
-    let silent = Crowd { phones: 6000, warned: 6000, warnings: 20, ..small };
-    for (key, silent) in [
-        ("region", Crowd { can_answer: false, ..silent }),
-        ("platform", Crowd { has_old_app: true, ..silent }),
+fn a_region_whose_phones_alone_are_absent_has_its_own_phone_days_and_rate() {
+    let small = Crowd { region: 1, phones: 100_000, warned: 6000, ..CALM };
+    let large = Crowd { phones: 40_000_000, warned: 3_000_000, ..CALM };
+    let fleet = [large, small, Crowd { can_answer: false, ..small }];
+    let report = Jobs::grouped_by("region").week(&fleet, 0).remove(0);
+    let (row, share) = (&report.rows[1], report.answered.unwrap());
+    assert!(holds(&(row.estimates[1], 6000)) && (share.value - 0.9975).abs() < 0.0001, "{report:?}");
+    assert!((row.phone_days.unwrap().value - 100_000.0).abs() < 6000.0 && row.phone_days == row.divisor);
+    assert!((row.rates[0].interval.low..row.rates[0].interval.high).contains(&60.0), "{row:?}");
+}
+
+#[test]
+fn a_release_a_sum_and_a_day_say_that_a_quarter_did_not_answer_and_reach_the_whole_count() {
+    let fleet = [CALM, CALM, CALM, Crowd { has_old_app: true, ..CALM }].map(|it| Crowd { warned: 60_000, ..it });
+    let [by_upload, by_day] = ["region", "event_date, region"].map(Jobs::grouped_by);
+    let week = by_upload.week(&fleet, 0);
+    for (report, days) in [
+        (&week[0], 1),
+        (&by_upload.sum(&week, None, &["region"], Selection::default()), 7),
+        (&by_day.sum(&by_day.week(&fleet, 0), None, &["region"], FIRST_DAY), 1),
     ] {
-        let large = Crowd { phones: 40_000_000, warned: 3_000_000, ..CALM };
-        let fleet = [large, small, silent];
-        let moved = [large, small, Crowd { region: 0, platform: 0, ..silent }];
-        let [by_upload, by_day] = [key, &format!("event_date, {key}")].map(Jobs::grouped_by);
-        for fleet in [&fleet, &moved] {
-            let week = by_upload.week(fleet, 0);
-            for (report, days) in [
-                (&week[0], 1),
-                (&by_upload.sum(&week, None, &[key], Selection::default()), 7),
-                (&by_day.sum(&by_day.week(fleet, 0), None, &[key], FIRST_DAY), 1),
-            ] {
-                let counts = with_truth(report, fleet, days);
-                assert!(counts.iter().all(holds), "{key}: {counts:?}");
-                assert_eq!(Vec::from_iter(counts.iter().map(|it| it.0.at_least)), [false, true]);
-                assert!(report.caveats.contains(&Caveat::SilentPhones));
-            }
-        }
+        let (row, rate) = (&report.rows[0], report.rows[0].rates[0]);
+        assert!(row.partial && row.lacks.is_empty() && holds(&with_truth(report, &fleet, days)[0]), "{row:?}");
+        assert!(!rate.at_least && (rate.interval.low..rate.interval.high).contains(&300.0), "{row:?}");
+        assert_eq!(report.caveats, [Caveat::OlderApps, Caveat::Partial]);
+        assert!((report.size_of(&Caveat::Partial).unwrap() - 0.25).abs() < 0.002);
     }
 }
 
 #[test]
-fn a_cohort_holds_though_its_few_old_phones_are_warned_far_more_often_than_the_fleet() {
-    let small = Crowd { platform: 1, phones: 2000, warned: 2000, warnings: 2, ..CALM };
-    let old = Crowd { phones: 6000, warned: 6000, can_answer: false, ..small };
-    let fleet = [Crowd { phones: 1_000_000, ..CALM }, small, old];
-    let counts = with_truth(&Jobs::grouped_by("platform").week(&fleet, 0)[0], &fleet, 1);
-    assert!(holds(&counts[1]), "short, and unmarked");
+fn counts_are_lower_bounds_if_under_a_tenth_answered() {
+    let fleet = [CALM, Crowd { phones: 2_000_000, has_old_app: true, ..CALM }];
+    let report = Jobs::grouped_by("region").week(&fleet, 0).remove(0);
+    let (count, rate) = (report.rows[0].estimates[1], report.rows[0].rates[0]);
+    assert!(count.at_least && rate.at_least && count.high < 20_000, "{report:?}");
+    assert!(report.caveats.contains(&Caveat::Partial) && report.answered.unwrap().high < 0.1);
 }
 
+/// A tenth of the phones come every ten days, and so drop three days in ten.
 #[test]
-fn a_filtered_count_holds_though_its_region_has_all_of_the_few_old_phones() {
-    let all_warned = |region, phones| Crowd { region, phones, warned: phones, warnings: 2, ..CALM };
-    let fleet =
-        [all_warned(0, 1_000_000), all_warned(1, 2000), Crowd { can_answer: false, ..all_warned(1, 6000) }];
-    let jobs = Jobs::with("WHERE region = 1 GROUP BY platform");
-    let count = |fleet: &[Crowd]| with_truth(&jobs.week(fleet, 0)[0], &fleet[1..], 1)[0];
-    let whole = count(&fleet.map(|it| Crowd { can_answer: true, ..it }));
-    assert!(holds(&whole) && !whole.0.at_least);
-    assert!(holds(&count(&fleet)), "short, and unmarked");
-}
-
-/// They are too few for noise to show. Only their own `uploads` is precise enough to tell.
-#[test]
-fn a_row_allows_for_the_silent_phones_that_noise_hides() {
-    let small = Crowd { platform: 1, phones: 2000, warned: 2000, ..CALM };
-    let fleet = [CALM, small, Crowd { phones: 300, warned: 300, can_answer: false, ..small }];
-    let jobs = Jobs::grouped_by("platform");
-    let weeks = (0..30).flat_map(|seed| jobs.week(&fleet, seed));
-    let uploads = Vec::from_iter(weeks.map(|report| report.rows[1].estimates[0]));
-    // If each is missed once in 20, over 30 of 210 are with a chance of under one in a million.
-    assert!(uploads.iter().filter(|it| !holds(&(**it, 2300))).count() <= 30, "{uploads:?}");
-    assert!(uploads.iter().filter(|it| !it.at_least).count() > 105);
+fn a_day_allows_for_the_days_that_were_too_old_to_send() {
+    let prompt = Crowd { phones: 9_000_000, warned: 900_000, ..CALM };
+    let late = (1..=10).map(|delay| Crowd { phones: 100_000, warned: 10_000, delay, ..CALM });
+    let (jobs, fleet) = (Jobs::grouped_by("event_date, region"), Vec::from_iter(late.chain([prompt])));
+    let count = jobs.sum(&jobs.week(&fleet, 0), None, &["region"], FIRST_DAY).rows[0].estimates[1];
+    assert!(!count.at_least && count.value < 980_000 && (1_000_000..1_020_000).contains(&count.high), "{count:?}");
 }
 
 #[test]
@@ -451,17 +453,18 @@ fn a_release_goes_by_its_own_respondents_whatever_the_last_census_showed() {
         for before in [CALM, old, skipping] {
             for (other, is_short) in [(CALM, false), (newer, false), (old, true), (skipping, true)] {
                 let report = jobs.day_after(Day(9), (Day(8), &[CALM, before]), &[CALM, other], 0, noise);
-                assert_eq!(report.rows[0].estimates[1].at_least, is_short, "{report:?}");
+                let share = report.answered.unwrap().value;
+                assert!((share - if is_short { 0.5 } else { 1.0 }).abs() < 0.01, "{report:?}");
+                assert_eq!(report.rows[0].partial, is_short, "{report:?}");
             }
         }
     }
 }
 
 /// New installations send their events on the next day, so the first fleet's count is whole. The second has wiped phones, whose
-/// events are lost. Both send empty uploads. See journal/counting-respondents.md.
+/// events are lost. Both send empty uploads.
 #[test]
-#[should_panic(expected = "whole, and marked")]
-fn known_issue_an70b_new_installations_mark_no_count() {
+fn new_installations_mark_no_count() {
     let installed = Crowd { phones: 2000, warned: 0, can_answer: false, ..CALM };
     let wiped = Crowd { warned: 2000, warnings: 10, ..installed };
     let jobs = Jobs::grouped_by("region");
@@ -471,8 +474,7 @@ fn known_issue_an70b_new_installations_mark_no_count() {
 }
 
 #[test]
-#[should_panic(expected = "short, and unmarked")]
-fn known_issue_an72b_a_few_check_ins_lack_the_old_apps_that_the_last_census_did_not_see() {
+fn a_quiet_hour_is_not_taken_for_whole_if_its_own_count_was_withheld() {
     let few = Crowd { phones: 1100, warned: 1100, warnings: 8, ..CALM };
     let fleet = [few, Crowd { has_old_app: true, ..few }];
     let noise = &mut Noise::from_seed([0; 32]);
@@ -481,8 +483,7 @@ fn known_issue_an72b_a_few_check_ins_lack_the_old_apps_that_the_last_census_did_
 }
 
 #[test]
-#[should_panic(expected = "whole, and marked")]
-fn known_issue_an75b_a_few_apps_with_a_newer_schema_mark_no_count() {
+fn a_few_apps_with_a_newer_schema_mark_no_count() {
     let fleet = [CALM, Crowd { phones: 1000, warned: 0, newer_by: 3, ..CALM }];
     let (jobs, noise) = (Jobs::grouped_by("platform"), &mut Noise::from_seed([0; 32]));
     for _ in 0..10 {
@@ -492,8 +493,7 @@ fn known_issue_an75b_a_few_apps_with_a_newer_schema_mark_no_count() {
 }
 
 #[test]
-#[should_panic(expected = "whole, and marked")]
-fn known_issue_an84_old_sdks_that_answer_a_job_on_check_ins_mark_no_count() {
+fn old_sdks_that_answer_a_job_on_check_ins_mark_no_count() {
     let all = Crowd { warned: CALM.phones, ..CALM };
     let fleet = [all, Crowd { can_answer: false, ..all }, Crowd { region: 1, ..all }];
     let week = Jobs::asking("COUNT(*) AS n FROM check_ins WHERE region = 0").week(&fleet, 0);

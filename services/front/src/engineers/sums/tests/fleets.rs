@@ -1,4 +1,5 @@
-//! Drawn weeks, with waves, late cohorts, old SDKs and apps, a growing schema, retirements and lost hours.
+//! Drawn weeks, with waves, late cohorts, old SDKs and apps, a growing schema, retirements and lost hours. The phones that do not
+//! answer are all in one cohort here, so each number is judged by the phones that did.
 
 use query::Interval;
 
@@ -120,6 +121,7 @@ impl Truth {
         };
         let events = |it: &Crowd, each: usize| if is_own(it) { it.warned as f64 * each as f64 } else { 0.0 };
         let all = |of: &dyn Fn(&Crowd) -> f64| self.crowds.iter().map(|(it, _)| of(it)).sum::<f64>();
+        let answered = |of: &dyn Fn(&Crowd) -> f64| all(&|it| f64::from(it.can_answer && !it.has_old_app) * of(it));
         let asked = |of: &dyn Fn(&Crowd) -> f64| {
             self.crowds.iter().filter(|it| it.0.can_answer).map(|(it, share)| share * of(it)).sum::<f64>()
         };
@@ -130,17 +132,18 @@ impl Truth {
         let count = row.estimates[1];
         let mut claims = vec![match count.at_least {
             true => ("at least a count", count.low as f64 <= all(&warnings)),
-            false => ("count", holds(count.interval(), all(&warnings))),
+            false => ("count", holds(count.interval(), answered(&warnings))),
         }];
         if row.lacks.is_empty() {
-            let blocked = all(&|it| events(it, it.blocked));
-            let [share, allowed] = [blocked / all(&warnings), all(&warnings) - blocked];
+            let blocked = answered(&|it| events(it, it.blocked));
+            let [share, allowed] = [blocked / answered(&warnings), answered(&warnings) - blocked];
             claims.extend(row.measures[0].map(|it| ("quotient", holds(it, share))));
             claims.extend(row.measures[1].map(|it| ("arithmetic", holds(it, allowed))));
         }
-        let [of_all, of_asked] =
-            [all(&warnings) / all(&days), asked(&warnings) / asked(&days)].map(|it| 1000.0 * it);
-        // In a row that lacks hours, or phones that have no phone-days, a rate is of the rest.
+        // Old apps have phone-days. In a row that lacks hours, a rate is of the rest.
+        let sent = |it: &Crowd| f64::from(!it.has_old_app) * warnings(it);
+        let of_all = answered(&warnings) / all(&|it| f64::from(it.can_answer) * days(it));
+        let [of_all, of_asked] = [of_all, asked(&sent) / asked(&days)].map(|it| 1000.0 * it);
         claims.extend(row.per_1000.first().map(|it| match (it.at_least, row.lacks.is_empty()) {
             (true, _) => ("at least a rate", it.interval.low <= of_asked),
             (false, true) => ("rate", holds(it.interval, of_all)),
