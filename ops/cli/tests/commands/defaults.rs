@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use deployment::Options;
-use front::api::{Estimate, ReleaseReport, Role};
+use front::api::{Estimate, Lack, ReleaseReport, Role};
 use futures_util::future::join_all;
 use phone::{Action, Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
 use protocol::{Job, Slot, Slots};
@@ -15,7 +15,7 @@ use crate::{
     outsiders::run,
     releases::Phones,
     running::{persist, to_front, wait_until_offered},
-    site::{PATIENCE, eventually, has_row, repository},
+    site::{PATIENCE, eventually, repository},
 };
 
 /// So many new phones check in with these `limits`. Each ignored six warnings, and reported two.
@@ -127,13 +127,15 @@ async fn a_rare_action_is_counted_in_full_and_the_first_such_job_brings_one_that
     let cut = report.rows.iter().map(|row| row.estimates[3].value).max().unwrap();
     let for_cut = if cut as f64 <= report.columns[3].standard_deviation { 0 } else { 4 * 24 * 3 * cut };
     for (at, truth) in [6 * PHONES as i64, 2 * PHONES as i64].into_iter().enumerate() {
-        let Estimate { value, high, at_least, .. } = report.rows[at].estimates[1];
+        let Estimate { value, high, .. } = report.rows[at].estimates[1];
         let margin = uncut.rows[at].estimates[1].high - value;
         // Six standard deviations. In five million simulated runs, neither number passed 87% of its bound.
         assert!((value - truth).abs() <= 3 * margin && margin < truth / 3, "{report:?}");
         assert!(high >= value + margin && value == uncut.rows[at].estimates[1].value, "{report:?}");
-        assert!(high <= value + margin + for_cut, "{report:?}");
-        assert!(at_least, "so few phones cannot show that 99% can answer, whatever the noise");
+        // The noise in the share is 5 points, so it passes 40 once in a billion runs.
+        let (least, counted) = (report.answered.unwrap().low, (value + margin + for_cut) as f64);
+        assert!(least > 0.5 && !report.rows[at].lacks.contains(&Lack::Phones), "{report:?}");
+        assert!(high as f64 <= counted / least + 2.0 * counted.sqrt() + 1.0, "{report:?}");
     }
 }
 
@@ -187,10 +189,7 @@ async fn phones_of_release_0_1_skip_such_a_job_and_are_the_share_that_cannot_ans
 
     let slots = Slots::starting(START, 24);
     let report = in_every_form(&stage, slots).await;
-    assert!(
-        report.caveats.contains(&Caveat::OlderSdks) && report.rows[0].estimates[1].at_least,
-        "{report:?}"
-    );
+    assert!(report.answered.unwrap().low < NEW as f64 / (NEW + OLD) as f64, "{report:?}");
     // Noise hides so few old phones from the share, but they must be among the uploads that it is a share of.
     let answers = persist(async || stage.api.release("coverage", slots).await).await.totals[0].estimates[0];
     let all = (NEW + OLD) as f64;
@@ -231,7 +230,7 @@ async fn such_a_job_and_its_coverage_go_on_in_their_second_terms() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn counts_are_lower_bounds_until_nearly_all_phones_can_answer_and_releases_add_up() {
+async fn counts_are_partial_until_nearly_all_phones_answer_and_releases_add_up() {
     let stage = Stage::start(Options { no_noise_jobs: true, ..Options::default() }).await;
     let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 2, start = '2030-01-01') \
                platform, action, COUNT(*) AS n FROM warnings GROUP BY ALL";
@@ -257,10 +256,10 @@ async fn counts_are_lower_bounds_until_nearly_all_phones_can_answer_and_releases
     }
     for (report, (share, is_marked)) in reports.iter().zip([(0.8, true), (1.0, false)]) {
         assert_eq!(
-            (report.can_answer.unwrap().value, report.caveats.contains(&Caveat::OlderSdks)),
+            (report.answered.unwrap().value, report.caveats.contains(&Caveat::Partial)),
             (share, is_marked)
         );
-        assert!(report.rows.iter().all(|row| row.estimates[1].at_least == is_marked), "{report:?}");
+        assert!(report.rows.iter().all(|row| row.partial == is_marked && row.lacks.is_empty()), "{report:?}");
         assert_eq!(report.rows.iter().map(|row| row.estimates[1].value).sum::<i64>(), 8 * 160);
     }
     assert_eq!(
@@ -270,11 +269,7 @@ async fn counts_are_lower_bounds_until_nearly_all_phones_can_answer_and_releases
     );
 
     let table = stage.site.ok("release sum did --by platform");
-    assert!(
-        has_row(&table, "ios at least 160 ± 0 at least 1280 (1037 to 1536)")
-            && table.contains("sum of 2 release(s)"),
-        "{table}"
-    );
+    assert!(table.contains("1280 (1037 to 1756)") && table.contains("sum of 2 release(s)"), "{table}");
     let whole: ReleaseReport =
         serde_json::from_str(&stage.site.ok("release sum did --from 2030-01-02 --json")).unwrap();
     assert_eq!(whole.rows, reports[1].rows);

@@ -112,6 +112,17 @@ pub fn first(report: &ReleaseReport) -> (i64, bool, Vec<Lack>) {
     (row.estimates[1].value, row.estimates[1].at_least, row.lacks.iter().copied().collect())
 }
 
+/// The first row's first count, which must be no lower bound and must reach what all would have sent. With it come the least and
+/// the most share that answered, and whether the row is partial.
+pub fn answered(report: &ReleaseReport) -> (i64, [f64; 2], bool) {
+    let (row, share) = (&report.rows[0], report.answered.unwrap());
+    let count = row.estimates[1];
+    assert!(row.lacks.is_empty() && !count.at_least, "{report:?}");
+    assert!(count.high as f64 >= (count.value as f64 / share.low).floor(), "{report:?}");
+    assert_eq!(row.partial, report.caveats.contains(&Caveat::Partial), "{report:?}");
+    (count.value, [share.low, share.high], row.partial)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sum_keeps_each_cohorts_weight_and_has_no_other_arithmetic_on_what_it_adds_up_over() {
     let stage = start().await;
@@ -154,7 +165,7 @@ async fn a_rate_in_a_sum_is_marked_if_it_lacks_a_withheld_cohort() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_release_of_two_days_lacks_the_phones_that_skipped_it_on_the_first() {
+async fn a_release_of_two_days_has_the_share_of_both_days_check_ins() {
     let stage = start().await;
     let job = create(&stage, "n", "days = 4, releases = '2d'", "COUNT(*) AS n FROM warnings").await;
     check_in(&stage, START, job, Limits::default(), "ios", &[1; 6]).await;
@@ -164,8 +175,8 @@ async fn a_release_of_two_days_lacks_the_phones_that_skipped_it_on_the_first() {
     settle(&stage, START.plus(96), &["coverage", "n"]).await;
     let [early, late] = ["get n 1", "get n 2"].map(|it| read(&stage, it));
     assert_eq!([&early, &late].map(|it| it.can_answer.unwrap().value), [1.0 / 3.0, 1.0]);
-    assert_eq!([first(&early), first(&late)], [(6, true, vec![Lack::Phones]), (6, false, vec![])]);
-    assert_eq!([early.caveats, late.caveats], [vec![Caveat::OlderSdks], vec![]]);
+    assert_eq!([answered(&early), answered(&late)], [(6, [0.5; 2], true), (6, [1.0; 2], false)]);
+    assert_eq!([early.caveats, late.caveats], [vec![Caveat::Partial], vec![]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -198,11 +209,7 @@ async fn a_sum_lacks_the_hours_of_a_lost_release_and_earlier_releases_stay_as_th
 
     let before = read(&stage, "get n 1");
     assert_eq!(before.coverage.denominator, Denominator::PhoneDays);
-    let group = || stage.cluster.with_role(Role::Aggregator);
-    group().for_each(|it| it.kill());
-    group().for_each(|it| fs::remove_dir_all(it.data_folder()).unwrap());
-    group().for_each(|it| it.start().unwrap());
-    stage.cluster.wait_until_ready(PATIENCE).await.unwrap();
+    lose_the_aggregators(&stage).await;
     settle(&stage, START.plus(48), &["coverage", "n"]).await;
     assert_eq!(stage.api.releases("n").await.unwrap()[1].standing, ReleaseStanding::Lost);
     assert_eq!(read(&stage, "get n 1"), before);
@@ -236,7 +243,7 @@ async fn a_sum_over_a_retired_job_and_its_replacement_has_each_check_in_once() {
 
 /// The phones that skip every job on day 28 stand for those whose meters were wiped in its first 28 days.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_long_job_lacks_for_good_the_phones_that_its_28th_day_lacked() {
+async fn a_long_job_allows_for_good_for_the_phones_that_its_28th_day_lacked() {
     let stage = start().await;
     create(&stage, "long", "days = 56", "COUNT(*) AS n FROM warnings").await;
     let job = create(&stage, "late", "days = 2, start = '2030-01-28'", "COUNT(*) AS n FROM warnings").await;
@@ -249,8 +256,7 @@ async fn a_long_job_lacks_for_good_the_phones_that_its_28th_day_lacked() {
     check_in(&stage, next, renewal, Limits::for_tests(), "ios", &[1; 3]).await;
     settle(&stage, START.plus(29 * 24), &["coverage", "long", "late"]).await;
     let [long, late] = ["get long", "get late"].map(|it| read(&stage, it));
-    assert_eq!([first(&long), first(&late)], [(3, true, vec![Lack::Phones]), (3, false, vec![])]);
-    assert_eq!([long.caveats, late.caveats], [vec![Caveat::WipedMeters], vec![]]);
+    assert_eq!([answered(&long), answered(&late)], [(3, [0.5, 1.0], false), (3, [1.0; 2], false)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -271,6 +277,26 @@ async fn the_day_after_an_outage_is_marked_unless_its_rates_go_by_phone_days() {
     );
 }
 
+/// The phones of the third day did upload, and its counts were lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_day_after_a_loss_is_not_after_an_outage() {
+    let stage = start().await;
+    let job =
+        create(&stage, "n", "days = 4, max_groups_contributed = 1", "COUNT(*) AS n FROM warnings").await;
+    for day in 0..3 {
+        check_in(&stage, START.plus(24 * day + 12), job, Limits::for_tests(), "ios", &[1; 40]).await;
+        if day == 1 {
+            settle(&stage, START.plus(48), &["n"]).await;
+        }
+    }
+    lose_the_aggregators(&stage).await;
+    check_in(&stage, START.plus(84), job, Limits::for_tests(), "ios", &[1; 40]).await;
+    settle(&stage, START.plus(96), &["n"]).await;
+    let (lost, after) = (stage.api.releases("n").await.unwrap()[2].standing, read(&stage, "get n 4"));
+    assert_eq!((lost, after.coverage.check_ins_before), (ReleaseStanding::Lost, 0));
+    assert_eq!(after.caveats, [Caveat::Bounded]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn apps_with_a_jobs_own_schema_are_older_once_it_has_grown() {
     let stage = start().await;
@@ -284,7 +310,7 @@ async fn apps_with_a_jobs_own_schema_are_older_once_it_has_grown() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_release_with_old_apps_keeps_its_mark_once_the_schema_has_grown() {
+async fn a_release_with_old_apps_keeps_its_share_once_the_schema_has_grown() {
     let stage = start().await;
     let job = create(&stage, "n", "days = 1", "COUNTIF(score < 7) / COUNT(*) FROM warnings").await;
     let old = Schema::EXAMPLE.replace("from = 5\nto = 9\nexpect = [15, ", "from = 6\nto = 9\nexpect = [");
@@ -294,10 +320,10 @@ async fn a_release_with_old_apps_keeps_its_mark_once_the_schema_has_grown() {
     }
     settle(&stage, START.plus(24), &["coverage", "n"]).await;
     let before = read(&stage, "get n");
-    assert!(first(&before).2.contains(&Lack::Phones));
+    assert_eq!(answered(&before), (3, [0.5, 1.0], false));
     fs::write(stage.site.path("grown.toml"), grown).unwrap();
     eventually(|| stage.site.run("schema apply grown.toml"));
-    assert_eq!(read(&stage, "get n"), before, "the release has lost its mark");
+    assert_eq!(read(&stage, "get n"), before);
 }
 
 /// Coverage goes on measuring the first schema, and counts the updated apps as having another.
@@ -317,8 +343,9 @@ async fn during_a_rollout_a_new_job_lacks_the_old_apps_and_a_running_one_does_no
     }
     settle(&stage, START.plus(48), &["coverage", "running", "new"]).await;
     let [running, new] = ["get running 2", "get new"].map(|it| read(&stage, it));
-    assert_eq!([first(&running).2, first(&new).2], [vec![], vec![Lack::Phones]]);
-    assert!(new.rows[0].per_1000[0].at_least && new.caveats.contains(&Caveat::SilentPhones), "{new:?}");
+    assert_eq!([answered(&running), answered(&new)], [(6, [1.0; 2], false), (3, [0.5; 2], true)]);
+    let [whole, partial] = [running, new].map(|it| it.rows[0].rates[0].interval);
+    assert!(partial.low < whole.value && whole.value < partial.high, "{whole:?}, {partial:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -367,6 +394,14 @@ async fn a_name_gives_the_release_that_phones_were_asked_for_or_else_names_both_
     let refusal = stage.api.release("both", day).await.unwrap_err();
     assert_eq!(refusal.code(), Some("ambiguous_release"));
     assert!([retired[1], successors[1]].iter().all(|id| refusal.to_string().contains(&id.to_string())));
+}
+
+async fn lose_the_aggregators(stage: &Stage) {
+    let group = || stage.cluster.with_role(Role::Aggregator);
+    group().for_each(|it| it.kill());
+    group().for_each(|it| fs::remove_dir_all(it.data_folder()).unwrap());
+    group().for_each(|it| it.start().unwrap());
+    stage.cluster.wait_until_ready(PATIENCE).await.unwrap();
 }
 
 async fn wait_until_withdrawn(stage: &Stage, job: Hash) {

@@ -1,10 +1,10 @@
-//! A count is whole only if the phones of its own hours are shown to answer its job. The phones are whole, and the aggregators real.
+//! A release states the share of its own hours' check-ins that answered its job. The phones are whole, and the aggregators real.
 
 use std::fs;
 
 use anyhow::Context;
 use deployment::Options;
-use front::api::{Lack, Logged};
+use front::api::Logged;
 use ledger_client::given_up;
 use phone::{Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
 use protocol::{Catalog, Entry, Hash, Job, ReleaseEntry};
@@ -13,7 +13,7 @@ use question::Notes;
 
 use crate::{
     admission::{START, Stage},
-    lacks::{check_in_with, create, create_measured, first, log, read, settle, start},
+    lacks::{answered, check_in_with, create, create_measured, log, read, settle, start},
     releases::Phones,
     running::{persist, to_front, wait_until_offered},
     site::eventually,
@@ -61,12 +61,12 @@ async fn grow(stage: &Stage, hours: u32) {
     log(stage, query::compile("later", &sql, &schema, START.plus(hours)).unwrap()).await;
 }
 
-fn lacking(count: i64) -> (i64, bool, Vec<Lack>) {
-    (count, true, vec![Lack::Phones])
+fn partial(count: i64, share: f64) -> (i64, [f64; 2], bool) {
+    (count, [share; 2], true)
 }
 
-fn whole(count: i64) -> (i64, bool, Vec<Lack>) {
-    (count, false, Vec::new())
+fn whole(count: i64) -> (i64, [f64; 2], bool) {
+    (count, [1.0; 2], false)
 }
 
 /// `earlier` is as an earlier compiler made it, with no schema in its notes.
@@ -83,11 +83,11 @@ async fn an71_a_job_on_check_ins_lacks_the_apps_that_skip_it() {
         check_in(&stage, 24 * day as u32 + 12, job, &[App::Own, other]).await;
     }
     settle(&stage, START.plus(72), &["earlier", "all", "n"]).await;
-    let days = |name: &str| [1, 2, 3].map(|day| first(&read(&stage, &format!("get {name} {day}"))));
+    let days = |name: &str| [1, 2, 3].map(|day| answered(&read(&stage, &format!("get {name} {day}"))));
     for name in ["n", "earlier"] {
-        assert_eq!(days(name), [lacking(3), whole(6), lacking(3)], "{name}");
+        assert_eq!(days(name), [partial(3, 0.5), whole(6), partial(3, 0.5)], "{name}");
     }
-    assert_eq!(days("all"), [whole(6), whole(6), lacking(3)]);
+    assert_eq!(days("all"), [whole(6), whole(6), partial(3, 0.5)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -98,23 +98,18 @@ async fn an72_a_release_of_six_hours_goes_by_the_phones_of_those_hours() {
     check_in(&stage, 31, job, &[App::Own, App::Old]).await;
     settle(&stage, START.plus(36), &["six"]).await;
     let early = read(&stage, "get six 6");
-    assert_eq!((first(&early), early.coverage.has_schema.unwrap().value), (lacking(3), 0.5));
+    assert_eq!(answered(&early), partial(3, 0.5));
     check_in(&stage, 38, job, &[App::Own, App::Silent]).await;
     check_in(&stage, 61, job, &[App::Own, App::Own]).await;
     settle(&stage, START.plus(72), &["six"]).await;
     assert_eq!(read(&stage, "get six 6"), early, "that day's census has changed it");
     let [skipped, healthy] = ["get six 7", "get six 11"].map(|it| read(&stage, it));
-    assert_eq!(first(&skipped), lacking(3));
-    assert_eq!(
-        skipped.can_answer.map(|it| (it.value, it.high)),
-        Some((0.5, 1.0)),
-        "the rest may be withheld"
-    );
-    assert_eq!((first(&healthy), healthy.caveats), (whole(6), vec![]));
+    assert_eq!(answered(&skipped), (3, [0.5, 1.0], false), "the rest may be withheld");
+    assert_eq!((answered(&healthy), healthy.caveats), (whole(6), vec![]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an80_no_release_is_whole_before_its_respondents_are_counted() {
+async fn an80_a_release_is_unmeasured_before_its_respondents_are_counted() {
     let stage = start().await;
     let plain = create(&stage, "plain", "days = 3", LOW_SCORES).await;
     check_in(&stage, 12, plain, &[App::Own, App::Own]).await;
@@ -127,7 +122,10 @@ async fn an80_no_release_is_whole_before_its_respondents_are_counted() {
     check_in(&stage, 31, job, &[App::Own, App::Old]).await;
     check_in(&stage, 55, job, &[App::Own, App::Own]).await;
     settle(&stage, START.plus(60), &["six"]).await;
-    assert_eq!(["get six 1", "get six 5"].map(|it| first(&read(&stage, it))), [lacking(3), whole(6)]);
+    let [early, late] = ["get six 1", "get six 5"].map(|it| read(&stage, it));
+    assert_eq!([answered(&early), answered(&late)], [whole(3), whole(6)]);
+    assert_eq!(early.size_of(&Caveat::Unmeasured), Some(1.0));
+    assert_eq!([early.caveats, late.caveats], [vec![Caveat::Unmeasured], vec![]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -147,7 +145,7 @@ async fn an82_phones_that_were_given_no_schema_are_respondents() {
         phones.upload(phone, START.time()).await;
     }
     settle(&stage, START.plus(6), &["six"]).await;
-    assert_eq!(first(&read(&stage, "get six 1")), whole(6));
+    assert_eq!(answered(&read(&stage, "get six 1")), whole(6));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -158,7 +156,10 @@ async fn an73_a_job_lacks_the_old_apps_that_join_after_the_schema_has_grown() {
     grow(&stage, 24).await;
     check_in(&stage, 36, job, &[App::Own, App::Old, App::Newer]).await;
     settle(&stage, START.plus(48), &["n"]).await;
-    assert_eq!(["get n 1", "get n 2"].map(|it| first(&read(&stage, it))), [whole(3), lacking(6)]);
+    assert_eq!(
+        ["get n 1", "get n 2"].map(|it| answered(&read(&stage, it))),
+        [whole(3), partial(6, 6.0 / 9.0)]
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -170,8 +171,7 @@ async fn an75_no_job_lacks_the_apps_that_had_a_schema_before_its_first_job() {
     check_in(&stage, 36, job, &[App::Newer, App::Newer]).await;
     settle(&stage, START.plus(48), &["n", "later"]).await;
     for report in ["get n 1", "get n 2", "get later"].map(|it| read(&stage, it)) {
-        assert!(first(&report) == whole(6) && !report.rows[0].per_1000[0].at_least, "{report:?}");
-        assert!(!report.caveats.contains(&Caveat::SilentPhones), "{report:?}");
+        assert!(answered(&report) == whole(6) && !report.rows[0].per_1000[0].at_least, "{report:?}");
     }
 }
 
@@ -186,7 +186,7 @@ async fn an70_a_long_job_does_not_lack_for_good_the_new_installations_of_its_28t
     settle(&stage, START.plus(29 * 24), &["long"]).await;
     let long = read(&stage, "get long");
     assert!(!long.rows[0].per_1000[0].at_least, "{long:?}");
-    assert_eq!((first(&long), long.caveats), (whole(6), vec![]));
+    assert_eq!((answered(&long), long.caveats), (whole(6), vec![]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -198,7 +198,7 @@ async fn a_job_with_bounds_that_reads_a_newer_column_says_how_many_sdks_can_answ
     settle(&stage, START.plus(24), &["n"]).await;
     let report = read(&stage, "get n");
     assert!(
-        report.can_answer.unwrap().value == 0.5 && report.caveats.contains(&Caveat::OlderSdks),
+        report.can_answer.unwrap().value == 0.5 && report.caveats.contains(&Caveat::Partial),
         "{report:?}"
     );
 }

@@ -121,7 +121,8 @@ impl Truth {
         };
         let events = |it: &Crowd, each: usize| if is_own(it) { it.warned as f64 * each as f64 } else { 0.0 };
         let all = |of: &dyn Fn(&Crowd) -> f64| self.crowds.iter().map(|(it, _)| of(it)).sum::<f64>();
-        let answered = |of: &dyn Fn(&Crowd) -> f64| all(&|it| f64::from(it.can_answer && !it.has_old_app) * of(it));
+        let answered =
+            |of: &dyn Fn(&Crowd) -> f64| all(&|it| f64::from(it.can_answer && !it.has_old_app) * of(it));
         let asked = |of: &dyn Fn(&Crowd) -> f64| {
             self.crowds.iter().filter(|it| it.0.can_answer).map(|(it, share)| share * of(it)).sum::<f64>()
         };
@@ -227,11 +228,12 @@ fn unmarked_intervals_and_lower_bounds_hold_on_any_fleet() {
         );
         failed.extend((held < BAR).then_some(kind));
     }
-    assert!(failed.is_empty() && verdicts.0.len() == 4 * 7, "{failed:?}");
+    // No single release lacks anything that its rates are divided by.
+    assert!(failed.is_empty() && verdicts.0.len() == 4 * 7 - 2, "{failed:?}");
     // Marks on everything would be true too.
     for form in ["releases", "sums", "days"] {
         let [whole, marked] = ["count", "at least a count"]
             .map(|claim| verdicts.0[&(form.into(), claim)].values().map(|it| it[0]).sum::<f64>());
-        assert!(whole.min(marked) >= (whole + marked) / 8.0, "{form}: {whole} and {marked}");
+        assert!(whole >= (whole + marked) / 3.0, "{form}: {whole} and {marked}");
     }
 }

@@ -1,1 +1,96 @@
-//! x
+//! Drawn fleets in which some phones of every cohort do not answer, judged by the whole fleet's events.
+
+use query::Interval;
+
+use super::*;
+
+/// Of each kind. If 95% of their claims hold, under 93.7% do with a chance of less than one in a million.
+const FLEETS: u32 = 7000;
+const BAR: f64 = 0.937;
+
+/// Adds to each of a fleet's `crowds` so many in 1,000 more phones, which are `changed`.
+fn with_some(crowds: &[Crowd], in_1000: u64, changed: impl Fn(Crowd) -> Crowd) -> Vec<Crowd> {
+    let part =
+        |it: &Crowd| Crowd { phones: it.phones * in_1000 / 1000, warned: it.warned * in_1000 / 1000, ..*it };
+    crowds.iter().flat_map(|it| [*it, changed(part(it))]).collect()
+}
+
+/// Draws fleets of 100,000 to 40 million phones, which are `changed` by a number from 50 to 1,499, and checks their counts, rates
+/// and shares. Half of the releases have no census of their own day. Returns the share of rows that have any mark.
+fn share_marked(jobs: &Jobs, changed: impl Fn(&[Crowd], u64) -> Vec<Crowd>) -> f64 {
+    let (mut claims, mut marked) = (BTreeMap::<_, Vec<bool>>::new(), Vec::new());
+    for seed in 0..FLEETS {
+        let mut dice = (0..).flat_map(|at| Hash::of(format!("{seed} {at}").as_bytes()).0).map(u64::from);
+        let mut below = |end: u64| (256 * dice.next().unwrap() + dice.next().unwrap()) % end;
+        let unit = [100, 400, 2000, 10_000, 40_000][below(5) as usize];
+        let crowd = |(region, in_1000): (i64, u64)| {
+            let (phones, warnings) = (unit * in_1000, [1, 1, 2, 4][below(4) as usize]);
+            Crowd { region, phones, warned: phones * (2 + below(8)) / 100, warnings, ..CALM }
+        };
+        let healthy = [(0, 700), (1, 250), (2, 50)].map(crowd);
+        let fleet = changed(&healthy, 50 + below(1450));
+        let noise = &mut Noise::from_seed(Hash::of(&seed.to_le_bytes()).0);
+        let report = jobs.day_after(Day(9), (Day(8 + seed % 2), &fleet), &fleet, 0, noise);
+
+        let answering = Vec::from_iter(fleet.iter().copied().filter(|it| it.can_answer && !it.has_old_app));
+        let phones = |crowds: &[Crowd], region: Option<&Value>| {
+            let own = crowds.iter().filter(|it| region.is_none_or(|only| *only == Value::Integer(it.region)));
+            own.map(|it| it.phones as f64).sum::<f64>()
+        };
+        let mut claim = |kind, it: Interval, truth: f64| {
+            claims.entry(kind).or_default().push((it.low..=it.high).contains(&truth));
+        };
+        claim("shares", report.answered.unwrap(), phones(&answering, None) / phones(&fleet, None));
+        let truths = with_truth(&report, &fleet, 1).into_iter().zip(with_truth(&report, &answering, 1));
+        for (row, ((count, of_all), (_, of_answering))) in report.rows.iter().zip(truths) {
+            claim("counts", count.interval(), if row.partial { of_answering } else { of_all } as f64);
+            let truth = 1000.0 * of_answering as f64 / phones(&answering, row.labels.first());
+            row.rates.iter().for_each(|rate| claim("rates", rate.interval, truth));
+            assert!(!row.lacks.contains(&Lack::Phones) && row.phone_days.is_some() == (seed % 2 == 1));
+            let is_explained = |it: &Caveat| matches!(it, Caveat::Partial | Caveat::Unmeasured);
+            marked.push(row.partial || report.caveats.iter().any(is_explained));
+        }
+    }
+    let share = |found: &[bool]| found.iter().filter(|it| **it).count() as f64 / found.len() as f64;
+    for (kind, found) in &claims {
+        println!("{kind}: {:.4} of {} hold", share(found), found.len());
+    }
+    println!("{:.4} of rows are marked", share(&marked));
+    assert!(claims.len() == 3 && claims.values().all(|it| it.len() >= FLEETS as usize && share(it) >= BAR));
+    share(&marked)
+}
+
+#[test]
+fn a_healthy_fleet_has_no_mark() {
+    assert_eq!(share_marked(&Jobs::grouped_by("region"), |fleet, _| fleet.into()), 0.0);
+}
+
+#[test]
+fn new_and_wiped_phones_mark_nothing() {
+    let marked = share_marked(&Jobs::grouped_by("region"), |fleet, _| {
+        let wiped = with_some(fleet, 3, |it| Crowd { can_answer: false, ..it });
+        with_some(&wiped, 3, |it| Crowd { can_answer: false, warned: 0, ..it })
+    });
+    assert_eq!(marked, 0.0);
+}
+
+#[test]
+fn the_rollout_of_a_column_that_the_job_does_not_read_marks_nothing() {
+    let rollout = |fleet: &[Crowd], in_1000| with_some(fleet, in_1000, |it| Crowd { newer_by: 3, ..it });
+    assert_eq!(share_marked(&Jobs::grouped_by("region"), rollout), 0.0);
+}
+
+#[test]
+fn the_rollout_of_a_column_that_it_reads_is_marked() {
+    let rollout =
+        |fleet: &[Crowd], in_1000| with_some(fleet, in_1000, |it| Crowd { has_old_app: true, ..it });
+    assert!(share_marked(&Jobs::grouped_by("region"), rollout) > 0.99);
+}
+
+#[test]
+fn a_twentieth_on_an_old_sdk_is_marked_and_may_be_thrice_as_busy() {
+    let marked = share_marked(&Jobs::grouped_by("region"), |fleet, drawn| {
+        with_some(fleet, 53, |it| Crowd { can_answer: false, warned: it.warned * (1 + drawn % 3), ..it })
+    });
+    assert!(marked > 0.5);
+}
