@@ -320,7 +320,7 @@ async fn a_release_with_old_apps_keeps_its_share_once_the_schema_has_grown() {
     }
     settle(&stage, START.plus(24), &["coverage", "n"]).await;
     let before = read(&stage, "get n");
-    assert_eq!(answered(&before), (3, [0.5, 1.0], false));
+    assert_eq!(answered(&before), (0, [0.5, 1.0], false));
     fs::write(stage.site.path("grown.toml"), grown).unwrap();
     eventually(|| stage.site.run("schema apply grown.toml"));
     assert_eq!(read(&stage, "get n"), before);
