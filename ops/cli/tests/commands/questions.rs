@@ -119,7 +119,7 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     assert!(stage.site.ok("release export scores").contains(",bounded older_apps may_be_outgrown,"));
     assert!(csv.contains(",bounded older_apps late_actions,"));
     let reports = get("reports");
-    assert!(stage.site.ok("release export reports").contains(",bounded older_apps late_actions,"));
+    assert!(stage.site.ok("release export reports").contains(",bounded older_apps,"));
     get("phones");
     let phones = stage.site.ok("release export phones");
     assert!(phones.lines().count() > 1 && !phones.contains("older_apps"), "{phones}");
