@@ -58,7 +58,7 @@ async fn in_every_form(stage: &Stage, slots: Slots) -> ReleaseReport {
 
     let Estimate { value, low, high, at_least } = report.rows.last().unwrap().estimates[1];
     let (table, words) = (stage.site.ok("release get did"), if at_least { "at least " } else { "" });
-    let row = table.lines().rfind(|line| line.contains("reported ")).unwrap();
+    let row = table.lines().rfind(|line| line.contains("reported  ")).unwrap();
     let margins = [format!("± {}", high - value), format!("({low} to {high})")];
     let is_lopsided = high + low != 2 * value;
     assert!(row.contains(&format!("  {words}{value} {}  ", margins[usize::from(is_lopsided)])), "{table}");
