@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Schema,
     amounts::{clamps_values, counts_every_row, ends},
+    late,
     noise::can_run_out,
     numbers::needs_all_uploads,
     unlisted::lacks_values,
@@ -29,14 +30,15 @@ pub enum Caveat {
     Bounded,
     /// The job's arithmetic or clauses use `uploads`, which lacks the phones that add to none of its counts.
     PartialUploads,
-    /// Under 99% of phones have an SDK that can answer the job, or nothing shows how many have.
+    /// Notably many check-ins did not answer. The numbers are of those that did, and counts' upper ends allow for the rest.
+    Partial,
+    /// Nothing measured how many check-ins of some of its hours answered. They go by another day's share, if there is one.
+    Unmeasured,
+    /// Phones with version 0.1 of the SDK skip the job, and nothing measures how many do.
     OlderSdks,
-    /// Some phones checked in and did not answer, or it is not shown that every app has the job's schema. The rows that they
-    /// could add much to lack them.
-    SilentPhones,
-    /// The job reads a column of domains, so phones that do not name domains skip it. Nothing measures how many do.
+    /// The job reads a column of domains, so phones that do not name domains skip it, and nothing measures how many do.
     DomainsOff,
-    /// The job is over 28 days old, and it is not known that 99% of phones have kept their meters since it began.
+    /// The job is over 28 days old, so phones whose meters were wiped may skip it, and nothing measures how many do.
     WipedMeters,
     /// The release that measures its coverage is still to come, so it has no counts for each 1,000 yet.
     CoveragePending,
@@ -64,6 +66,10 @@ pub enum Caveat {
     MayBeOutgrown,
     /// A compiler that misread some SQL made the job, and it has a part that such SQL would have become.
     MayBeMiscompiled,
+    /// An action that comes after its warning was counted is left out, where it would lower a count or move the warning.
+    LateActions,
+    /// The job does arithmetic on `uploads`, which counts a phone again for an action that comes late.
+    InflatedUploads,
     /// The schema has widened a column that the job sums, averages, takes a percentile of or puts through a function. Names are numbered from 0.
     Outgrown {
         /// Its name.
@@ -96,6 +102,8 @@ impl Caveat {
                     || question.as_ref().is_some_and(is_clamped)
             }
         };
+        let misses_actions = question.as_ref().is_some_and(|it| late::misses_actions(job, it));
+        let inflates_uploads = question.as_ref().is_some_and(|it| late::inflates_uploads(job, it, &notes));
         let has_partial_uploads = question.is_some_and(|it| {
             let has_one_cohort = notes.one_cohort || it.from == CHECK_INS;
             needs_all_uploads(&notes.derived, notes.having.as_ref(), &notes.order, has_one_cohort)
@@ -109,6 +117,8 @@ impl Caveat {
             .chain(Self::depends_on_apps(job).then_some(Self::OlderApps))
             .chain(Self::can_be_outgrown(job).then_some(Self::MayBeOutgrown))
             .chain(crate::revision::may_be_miscompiled(job).then_some(Self::MayBeMiscompiled))
+            .chain(misses_actions.then_some(Self::LateActions))
+            .chain(inflates_uploads.then_some(Self::InflatedUploads))
             .collect()
     }
 
@@ -216,18 +226,21 @@ impl Caveat {
             Self::PartialUploads => "Partial uploads: this job's uploads lacks the phones that add to none of its counts, \
                                      so its arithmetic and clauses on uploads are not about all phones. Replace the job."
                 .into(),
-            Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and it is not known that 99% of \
-                                phones can answer. So its counts are lower bounds."
+            Self::Partial => "Partial: some phones checked in and did not answer, as old apps and new installations do. The \
+                              numbers are of the phones that answered. A count's upper end allows for the others, if they \
+                              are like the rest and spread like them."
                 .into(),
-            Self::SilentPhones => "Silent phones: some phones checked in and did not answer, or their apps are not shown to have \
-                                   this job's schema. All of them may belong to one row. Where a row's intervals do not allow \
-                                   for that, its counts are lower bounds, and its other numbers are of the phones that answered."
+            Self::Unmeasured => "Unmeasured: nothing measured how many check-ins of some of these hours answered, as in a \
+                                 quiet hour. They go by the last day's share, if there is one."
+                .into(),
+            Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and nothing measures how many do. So its \
+                                counts are lower bounds."
                 .into(),
             Self::DomainsOff => "Domains off: this job reads a column of domains, so phones that do not name domains skip \
                                  all of it, and nothing measures how many do. So its counts are lower bounds."
                 .into(),
-            Self::WipedMeters => "Wiped meters: a phone that opted out or was restored may skip this job for good, and it is not \
-                                  known that under 1% have. So its counts are lower bounds. A job that renews itself gets them back."
+            Self::WipedMeters => "Wiped meters: a phone that opted out or was restored may skip this job for good, and nothing \
+                                  measures how many do. So its counts are lower bounds. A job that renews itself gets them back."
                 .into(),
             Self::CoveragePending => "Coverage pending: the release that measures what this one is from is not at hand. Until it \
                                       is, there are no counts per 1,000, and the marks may change."
@@ -265,11 +278,19 @@ impl Caveat {
                     .into()
             }
             Self::MayBeMiscompiled => {
-                "May be miscompiled: the compiler that made this job misread BETWEEN with an end that can be NULL, \
+                "May be miscompiled: the compiler that made this job misread chains such as 3 < x < 7, numbers as \
+                 tests, and columns in double quotes. An earlier one also misread BETWEEN with an end that can be NULL, \
                  backslashes in strings, NUMERIC, COALESCE on aggregates, and the order of fractions in a CASE. If its \
                  SQL has one of those, its numbers may be wrong. Replace the job."
                     .into()
             }
+            Self::LateActions => "Late actions: what a user does over three hours after a warning is left out, if it would \
+                                  lower one of this job's counts or move the warning to another cohort. Counts of was_reported \
+                                  and was_blocked take such actions in."
+                .into(),
+            Self::InflatedUploads => "Inflated uploads: a phone counts in uploads again when its user acts late, so this job's \
+                                      arithmetic on uploads is wrong. Replace the job."
+                .into(),
             Self::Unlisted { column } => format!(
                 "Unlisted values: the schema has gained values of {column} since this job was made. Rows that have them are \
                  in none of its cohorts, so a sum of cohorts is a lower bound. Replace the job."
@@ -296,7 +317,8 @@ impl fmt::Display for Caveat {
             Self::Bounded => f.write_str("bounded"),
             Self::PartialUploads => f.write_str("partial_uploads"),
             Self::OlderSdks => f.write_str("older_sdks"),
-            Self::SilentPhones => f.write_str("silent_phones"),
+            Self::Partial => f.write_str("partial"),
+            Self::Unmeasured => f.write_str("unmeasured"),
             Self::DomainsOff => f.write_str("domains_off"),
             Self::WipedMeters => f.write_str("wiped_meters"),
             Self::CoveragePending => f.write_str("coverage_pending"),
@@ -309,6 +331,8 @@ impl fmt::Display for Caveat {
             Self::OlderApps => f.write_str("older_apps"),
             Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
             Self::MayBeMiscompiled => f.write_str("may_be_miscompiled"),
+            Self::LateActions => f.write_str("late_actions"),
+            Self::InflatedUploads => f.write_str("inflated_uploads"),
             Self::Unlisted { column } => write!(f, "unlisted:{column}"),
             Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),
         }

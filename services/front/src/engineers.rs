@@ -1,5 +1,6 @@
 //! The server of the engineers' [`api`](crate::api). It answers from the mirror, and writes to the ledger.
 
+pub(crate) mod answers;
 mod auth;
 mod clauses;
 pub(crate) mod coverage;
@@ -11,6 +12,7 @@ pub(crate) mod held_back;
 mod instalments;
 mod jobs;
 pub(crate) mod lacks;
+mod measured;
 mod measuring;
 mod metrics;
 mod publish;
@@ -19,7 +21,6 @@ pub(crate) mod report;
 mod room;
 mod schema;
 mod series;
-pub(crate) mod silent;
 mod sources;
 pub(crate) mod sql;
 pub(crate) mod sums;
@@ -82,6 +83,7 @@ struct Shared {
     released: Arc<Mutex<HashSet<Hash>>>,
     last_record: Arc<Mutex<Option<transparency::Kept>>>,
     last_endorsements: Arc<Mutex<Option<transparency::Listed>>>,
+    earlier_schemas: Arc<Mutex<Option<schema::Earlier>>>,
     rendered: Arc<tokio::sync::Mutex<metrics::Rendered>>,
 }
 
@@ -136,6 +138,7 @@ pub fn router(
             released: Arc::default(),
             last_record: Arc::default(),
             last_endorsements: Arc::default(),
+            earlier_schemas: Arc::default(),
             rendered: Arc::default(),
         })
         .merge(oidc::router(sign_in))
@@ -264,6 +267,7 @@ mod tests {
             released: Arc::default(),
             last_record: Arc::default(),
             last_endorsements: Arc::default(),
+            earlier_schemas: Arc::default(),
             rendered: Arc::default(),
         }
     }
