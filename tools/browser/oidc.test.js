@@ -144,7 +144,8 @@ test("forged, expired and misdirected tokens are refused", async () => {
   const cases = {
     "signed with RSA": [sign(), "ok"],
     "signed with ECDSA": [sign({}, ec), "ok"],
-    "one of several audiences": [sign({ aud: ["payroll", "tally-console"] }), "ok"],
+    "one of several audiences": [sign({ aud: ["payroll", "tally-console"], azp: "tally-console" }), "ok"],
+    "issued to another of its audiences": [sign({ aud: ["payroll", "tally-console"], azp: "payroll" }), "wrong_token"],
     "with other claims under the same signature": [`${header}.${promoted}.${signature}`, "wrong_token"],
     "with a stranger's key under the provider's id": [sign({}, { ...newKey("rsa"), kid: rsa.kid }), "wrong_token"],
     "with a stranger's key": [sign({}, newKey("ec")), "wrong_token"],

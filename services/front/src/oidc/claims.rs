@@ -89,6 +89,9 @@ fn person(claims: &Value, config: &OidcConfig) -> Result<Person, Problem> {
     // A service has no address or user name, and its tokens are for the API alone.
     let is_for_api =
         config.api_audience.as_ref().is_some_and(|api| listed(&claims["aud"]).iter().any(|it| it == api));
+    if !is_for_api && is_another_clients(claims, &config.client_id) {
+        return Err(unauthorized("wrong_token", "that token was issued to another application"));
+    }
     let is_nameless = claims[name_claim].is_null() || claims[name_claim] == "";
     let named_by = if is_nameless && is_for_api { "sub" } else { name_claim };
     let name = claims[named_by].as_str().filter(|name| (1..=MAX_NAME_BYTES).contains(&name.len()));
@@ -117,6 +120,12 @@ fn person(claims: &Value, config: &OidcConfig) -> Result<Person, Problem> {
         Problem::new(StatusCode::FORBIDDEN, "wrong_role", detail)
     })?;
     Ok(Person { name: name.to_owned(), role: *role })
+}
+
+/// An ID token was issued to its authorized party, or without one to any of its audiences (OpenID Connect Core, 3.1.3.7).
+fn is_another_clients(claims: &Value, client_id: &str) -> bool {
+    let holders = claims.get("azp").or(claims.get("aud")).map(listed).unwrap_or_default();
+    holders.iter().any(|it| it != client_id)
 }
 
 /// Some providers let people type in any `email` or `phone_number`, and only mark it. Any mark but a plain yes is a no.
@@ -179,6 +188,21 @@ mod tests {
                 );
                 assert!(name_under("sub", "groups", &claims).is_some(), "nothing rests on it in {claims}");
             }
+        }
+    }
+
+    #[test]
+    fn an_id_token_counts_only_if_it_was_issued_to_the_console() {
+        for (mut claims, is_accepted) in [
+            (json!({ "aud": ["console"] }), true),
+            (json!({ "aud": ["payroll", "console"], "azp": "console" }), true),
+            (json!({ "aud": ["api", "userinfo"], "azp": "script" }), true),
+            (json!({ "aud": ["payroll", "console"] }), false),
+            (json!({ "aud": ["payroll", "console"], "azp": "payroll" }), false),
+            (json!({ "aud": "console", "azp": "payroll" }), false),
+        ] {
+            (claims["sub"], claims["groups"]) = ("1".into(), "zoe".into());
+            assert_eq!(name_under("sub", "groups", &claims).is_some(), is_accepted, "{claims}");
         }
     }
 
