@@ -147,6 +147,7 @@ impl Analysts {
                     self.world.meter().release_delay.add(due.elapsed());
                     self.world.served.release_came();
                 }
+                self.world.served.release_settled(release.1.end);
                 return self.settled.lock().unwrap().push((release, reply));
             }
             sleep(ASK_EVERY).await;

@@ -85,7 +85,7 @@ struct Harm {
 impl FaultReport {
     /// Whether it left no server that holds the log.
     pub(crate) fn lost_the_log(&self) -> bool {
-        self.fired_s.is_some() && (self.action, self.role) == (Action::WipeDisk, Role::All)
+        self.fired_s.is_some() && loses_the_log(self.action, self.role)
     }
 }
 
@@ -371,6 +371,11 @@ impl Faults {
     fn old_disk(&self, number: usize, process: &Process) -> PathBuf {
         self.old_disks.join(number.to_string()).join(&process.node().name)
     }
+}
+
+/// Whether such a fault leaves no server that holds the log.
+pub fn loses_the_log(action: Action, role: Role) -> bool {
+    (action, role) == (Action::WipeDisk, Role::All)
 }
 
 /// Everyone who could have the fault's role.

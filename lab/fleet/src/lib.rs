@@ -52,6 +52,7 @@ mod world;
 
 pub use accounts::Accounts;
 pub use links::Links;
+pub use recovery::DEAD_AFTER_S;
 pub use report::Report;
 pub use run::{Options, Target, run};
 pub use schedule::Schedule;

@@ -25,7 +25,7 @@ use crate::{
     attacks::attacks,
     check_in::{check_ins, polls},
     elections,
-    faults::{FaultReport, Faults},
+    faults::{self, FaultReport, Faults},
     footprint::{self, Footprint},
     jobs::Jobs,
     meter::Counts,
@@ -169,7 +169,8 @@ async fn drain(
     // The ledger offers tomorrow just after midnight. A jump at that moment would leave tomorrow's windows uncollected.
     let (mut mirror, today) = (world.mirror.subscribe(), Slot::at(world.timeline.protocol_now()).day());
     let offered = mirror.wait_for(|mirror| mirror.catalog.current_offer(today.slots().end).is_some());
-    _ = timeout(PATIENCE_WITHOUT_A_LOG, offered).await;
+    let loses_the_log = world.workload.fault.iter().any(|it| faults::loses_the_log(it.action, it.role));
+    _ = timeout(if loses_the_log { PATIENCE_WITHOUT_A_LOG } else { CATCH_UP_WAIT }, offered).await;
     cluster.set_clock(&world.timeline.jump_past(jobs.end()))
 }
 

@@ -46,6 +46,9 @@ pub struct Report {
     pub last_receipt_s: Vec<Option<f64>>,
     /// What nodes were still waiting for, long after the last fault, or which group left phones waiting for good.
     pub unhealed: Option<String>,
+    /// The last gap of each such group, for a caller that strikes with faults of its own.
+    #[serde(skip)]
+    pub silences: Vec<Gap>,
     /// How many terms and generations the groups began during the phases. `None` if that is not known.
     pub elections: Option<u64>,
     /// Memory and disk, from start to end.

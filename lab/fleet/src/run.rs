@@ -308,7 +308,9 @@ fn report(
     let is_dead = |group: &GroupId| {
         total.unfinished() > 0 && meter.receipts.fell_silent(*group, load_ended_s, &played.faults)
     };
-    let dead = world.offered_groups().into_iter().find(is_dead);
+    let dead = Vec::from_iter(world.offered_groups().into_iter().filter(is_dead));
+    let last_gap = |group: &GroupId| gaps.iter().rfind(|gap| gap.group == *group).copied();
+    let silences = dead.iter().filter_map(last_gap).collect();
     let two_days_before_s = load_ended_s - 48.0 * world.workload.hour_s();
     let was_healthy =
         played.faults.iter().all(|fault| fault.undone_s.is_none_or(|it| it <= two_days_before_s));
@@ -328,7 +330,10 @@ fn report(
         gaps,
         backlog_cleared_s: meter.backlog_cleared_s,
         last_receipt_s: meter.receipts.last_s(groups.into_iter()),
-        unhealed: played.unhealed.or(dead.map(|group| format!("group {group} stopped giving receipts"))),
+        unhealed: played
+            .unhealed
+            .or(dead.first().map(|group| format!("group {group} stopped giving receipts"))),
+        silences,
         elections: played.elections,
         footprint: played.footprint,
         release_delay_ms: meter.release_delay.spread(),

@@ -227,7 +227,7 @@ impl<'a> Visit<'a> {
         self.injected += spread;
         let answer = sent.answer(inner.as_ref().or(reply.as_ref()));
         if matches!(answer, Answer::Saved | Answer::Closed | Answer::Refused) {
-            self.world.receipt_came(sent);
+            self.world.receipt_came(sent, answer == Answer::Saved);
         }
         if lost_ack {
             return self.give_up(deadline, line).await;

@@ -121,14 +121,14 @@ impl World {
     }
 
     /// Notes that the servers have sent a genuine receipt for `sent`.
-    pub fn receipt_came(&self, sent: &Sent) {
+    pub fn receipt_came(&self, sent: &Sent, is_saved: bool) {
         let key = Upload::parse(&sent.bytes).expect("a phone seals uploads").header.key;
         let group = self.mirror.borrow().catalog.key(&key).map(|(key, _)| key.group);
         let mut meter = self.meter();
         meter.receipt_came();
         if let Some(group) = group {
             meter.receipts.came(group, self.timeline.now_s());
-            self.served.receipt_came(group);
+            self.served.receipt_came(group, is_saved);
         }
     }
 

@@ -1,5 +1,5 @@
 //! Deterministic simulation: the production code runs in one process, on simulated time, network and disks, while
-//! faults strike it. Everything follows from a seed, so any failure can be replayed. See `docs/simulator.md`.
+//! faults strike it. Everything follows from a seed, so any failure can be replayed. See `lab/simulator/README.md`.
 //!
 //! [`kernel`] is the simulated operating system, and knows nothing of Tally. [`faults`] strikes whatever runs on it.
 //! There are two [scenarios](Scenario), [`deployment`] and [`replicas`], and [`campaign`] plays many seeds of them.
@@ -54,7 +54,7 @@ struct Replay {
 /// What would otherwise follow from the seed.
 #[derive(Clone, Copy, clap::Args)]
 struct Choices {
-    /// What to run [default: replicas for even seeds, a long deployment for those that end in 25, and else a deployment]
+    /// What to run [default: a storm for even seeds, a long deployment for those that end in 25, and else a deployment]
     #[arg(long)]
     scenario: Option<Scenario>,
     /// Play only rounds of this kind
@@ -66,8 +66,8 @@ struct Choices {
     // journal/bug-z2-what-the-simulator-missed.md.
     #[arg(long, requires = "round")]
     any_peers: bool,
-    /// How a deployment's aggregators save uploads: raft or segments. With segments, even seeds play deployments too
-    #[arg(long, default_value_t)]
+    /// How a deployment's aggregators save uploads: segments or raft. With raft, even seeds play replicas
+    #[arg(long, default_value_t = Core::Segments)]
     core: Core,
 }
 
@@ -80,9 +80,11 @@ enum Scenario {
     LongDeployment,
     /// A deployment with tokens that is upgraded, and goes on until the new group serves. Some ordinary seeds draw this too
     Upgrade,
-    /// One group of replicas, which costs a tenth as much
+    /// A short, small deployment with several faults a second
+    Storm,
+    /// One group of Raft's replicas, which costs a tenth as much
     Replicas,
-    /// A deployment in which one aggregator runs the wrong build. It has no faults
+    /// A group of Raft's in which one aggregator runs the wrong build. It has no faults
     AnotherBuild,
     /// One store of batches
     Store,
@@ -109,15 +111,18 @@ fn play(Replay { seed, choices, quiet, log }: Replay) {
     let usual = match seed % 100 {
         25 => Scenario::LongDeployment,
         _ if seed.is_multiple_of(2) && choices.core == Core::Raft => Scenario::Replicas,
+        _ if seed.is_multiple_of(2) => Scenario::Storm,
         _ => Scenario::Deployment,
     };
+    let of_raft = Choices { core: Core::Raft, ..choices };
     conclude(match choices.scenario.unwrap_or(usual) {
-        scenario @ (Scenario::Deployment | Scenario::LongDeployment | Scenario::Upgrade) => {
+        scenario
+        @ (Scenario::Deployment | Scenario::LongDeployment | Scenario::Upgrade | Scenario::Storm) => {
             deployment::play(scenario, choices, &mut random)
         }
-        Scenario::Replicas => replicas::play(choices, &mut random),
+        Scenario::Replicas => replicas::play(of_raft, &mut random),
         Scenario::Store => lone_store::play(&mut random),
-        Scenario::AnotherBuild => deployment::play_with_another_build(choices, &mut random),
+        Scenario::AnotherBuild => deployment::play_with_another_build(of_raft, &mut random),
     })
 }
 

@@ -268,7 +268,7 @@ impl System for Rc<Group> {
     fn servers(&self) -> Result<Vec<Server>> {
         let server = |me| {
             let group = self.clone();
-            let main = move || {
+            let main = move |_: &std::path::Path| {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 Box::leak(Box::new(runtime)).block_on(group.run(me))
             };

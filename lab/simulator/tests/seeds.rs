@@ -3,6 +3,9 @@
 //! A seed's run changes whenever the code does, so no test relies on one seed. Each plays a kind of round that is aimed
 //! at its bug, for enough seeds to catch it.
 
+#[path = "../src/faults/quorums.rs"]
+mod quorums;
+
 use std::{process::Command, thread::available_parallelism};
 
 #[test]
@@ -11,8 +14,84 @@ fn whole_deployments_keep_their_promises_and_repeat_exactly() {
 }
 
 #[test]
-fn replicas_keep_their_promises_and_repeat_exactly() {
-    passes("1 200 --scenario replicas --repeat-every 10");
+fn storms_lose_nothing_and_repeat_exactly() {
+    passes("1 20 --scenario storm --repeat-every 10");
+}
+
+#[test]
+fn disks_that_are_lost_in_turn_lose_nothing_if_each_server_was_ready() {
+    passes("1 12 --scenario storm --round restores-in-turn");
+}
+
+#[test]
+fn receipts_resume_within_two_seconds_however_a_cut_moves() {
+    passes("1 4 --scenario deployment --round moving-cut");
+}
+
+#[test]
+fn a_long_chain_of_absences_and_one_minority_of_bad_disks_lose_nothing() {
+    passes("1 4 --scenario deployment --round long-chain");
+}
+
+#[test]
+fn receipts_and_releases_go_on_without_one_site() {
+    passes("1 4 --scenario deployment --round lost-site");
+}
+
+#[test]
+fn receipts_go_on_while_the_ledger_is_down_and_nodes_restart() {
+    passes("1 3 --scenario deployment --round ledger-down");
+}
+
+#[test]
+fn receipts_resume_with_no_operator_after_a_power_cut_that_kills_a_node() {
+    passes("1 3 --scenario deployment --round fatal-power-cut");
+}
+
+#[test]
+fn any_number_of_keepers_may_forget_while_most_stores_are_good() {
+    passes("1 8 --scenario storm --round forgetful-keepers");
+}
+
+#[test]
+fn an_empty_keeper_is_not_ready_until_it_has_caught_up() {
+    passes("1 8 --scenario storm --round keepers-down");
+}
+
+#[test]
+fn an_hour_with_no_uploads_is_not_lost_with_an_earlier_checkpoint() {
+    passes("1 12 --scenario deployment --round loss-before-a-lull");
+}
+
+/// Seed 6 has five nodes, of which two lose their disks.
+#[test]
+fn counts_and_readiness_wait_for_the_store_that_has_the_last_good_copy() {
+    passes("1 8 --scenario storm --round last-good-copy");
+}
+
+#[test]
+fn a_store_builds_on_no_batch_that_a_failed_sync_left_only_in_the_cache() {
+    passes("1 4 --scenario storm --round dropped-writes");
+}
+
+#[test]
+fn a_proposer_gives_up_a_signed_entry_once_the_witnesses_have_gone_on_without_it() {
+    passes("1 12 --scenario storm --round lost-log");
+}
+
+#[test]
+fn a_store_is_not_ready_while_a_writer_relies_on_what_its_lost_disk_confirmed() {
+    passes("1 5 --scenario storm --round stale-confirmation");
+}
+
+#[test]
+fn a_store_that_is_refilled_before_a_segment_is_logged_gets_its_first_batch_back() {
+    passes("1 6 --scenario storm --round late-open");
+}
+
+#[test]
+fn a_twin_of_one_node_loses_nothing() {
+    passes("1 4 --scenario storm --round twin");
 }
 
 #[test]
@@ -21,51 +100,8 @@ fn a_store_keeps_all_that_it_has_acknowledged_or_listed() {
 }
 
 #[test]
-fn receipts_resume_within_two_seconds_however_a_cut_moves() {
-    passes("1 20 --scenario replicas --round moving-cut");
-    passes("1 4 --scenario deployment --round moving-cut");
-}
-
-#[test]
-fn a_long_chain_of_absences_and_one_minority_of_bad_disks_lose_nothing() {
-    passes("1 20 --scenario replicas --round long-chain");
-    passes("1 4 --scenario deployment --round long-chain");
-}
-
-/// Among these, seed 730040 empties two disks and then gives one of them an old copy.
-#[test]
-fn a_loss_of_most_disks_is_reported_unless_old_copies_hide_it() {
-    passes("730031 730050 --scenario replicas --round lost-majority");
-}
-
-#[test]
 fn one_disk_from_an_abandoned_history_loses_nothing_further() {
     passes("1 4 --scenario deployment --round abandoned-disk");
-}
-
-#[test]
-fn a_group_serves_and_restarts_while_a_minority_stays_sick() {
-    passes("1 16 --scenario replicas --round sick-minority");
-}
-
-#[test]
-fn a_cold_start_goes_on_although_a_member_cannot_dial_or_its_disk_hangs() {
-    passes("1 16 --scenario replicas --round sick-at-a-restart");
-}
-
-#[test]
-fn a_replica_whose_restores_are_slow_catches_up_while_writes_go_on() {
-    passes("1 8 --scenario replicas --round slow-restore");
-}
-
-#[test]
-fn a_group_goes_on_once_its_dead_machines_are_declared_lost_or_replaced() {
-    passes("1 20 --scenario replicas --round replaced-machine");
-}
-
-#[test]
-fn a_group_serves_and_restarts_while_a_replacement_waits_for_its_endorsers() {
-    passes("1 6 --scenario replicas --round unendorsed-chip");
 }
 
 #[test]
@@ -74,24 +110,43 @@ fn a_deployment_of_several_days_serves_while_its_faults_last() {
 }
 
 #[test]
-fn an_upgrade_with_tokens_meets_traffic_and_keeps_the_promises() {
-    let output = simulator("run 1 2 --scenario upgrade --verbose");
-    assert!(output.ends_with("2 passed, 0 failed\n") && output.contains("from the new build"), "{output}");
-}
-
-#[test]
 fn a_cold_start_does_not_wait_for_a_machine_that_lost_power_in_it() {
-    passes("1 40 --scenario replicas --round interrupted-cold-start");
+    passes("1 4 --scenario deployment --round interrupted-cold-start");
 }
 
 #[test]
-fn a_replica_builds_on_no_record_that_a_failed_sync_left_only_in_the_cache() {
-    passes("1 20 --scenario replicas --round dropped-writes");
+fn a_cold_start_goes_on_although_a_node_cannot_dial_or_its_disk_hangs() {
+    passes("1 4 --scenario deployment --round sick-at-a-restart");
 }
 
 #[test]
-fn a_replica_of_another_build_is_named_as_the_reason_for_waiting() {
-    passes("1 1 --scenario another-build");
+fn a_triple_goes_on_once_its_dead_machines_are_declared_lost_or_replaced() {
+    passes("1 4 --scenario deployment --round replaced-machine");
+}
+
+#[test]
+fn a_triple_serves_and_restarts_while_a_replacement_waits_for_its_endorsers() {
+    passes("1 4 --scenario deployment --round unendorsed-chip");
+}
+
+#[test]
+fn a_loss_of_most_disks_is_reported() {
+    passes("1 4 --scenario deployment --round lost-majority");
+}
+
+#[test]
+fn a_triple_serves_and_restarts_while_a_minority_stays_sick() {
+    passes("1 4 --scenario long-deployment --round sick-minority");
+}
+
+#[test]
+fn a_node_whose_refills_are_slow_catches_up_while_writes_go_on() {
+    passes("1 4 --scenario long-deployment --round slow-restore");
+}
+
+#[test]
+fn an_upgrade_with_tokens_meets_traffic_and_keeps_the_promises() {
+    upgrades("segments");
 }
 
 #[test]
@@ -101,7 +156,7 @@ fn a_replay_with_its_log_is_the_same_run_and_another_seed_is_not() {
         let (_, rest) = output.rsplit_once("fingerprint ").expect("a verdict has a fingerprint");
         (rest[..16].to_owned(), output.lines().count())
     };
-    let (quiet, logged) = (fingerprint("replay 2 --quiet"), fingerprint("replay 2 --log openraft=info"));
+    let (quiet, logged) = (fingerprint("replay 2 --quiet"), fingerprint("replay 2 --log node=debug"));
     assert_eq!(quiet.0, logged.0);
     assert!(quiet.1 == 1 && logged.1 > 100);
     assert_ne!(quiet.0, fingerprint("replay 4 --quiet").0);
@@ -113,6 +168,11 @@ fn the_simulator_links_no_lock_whose_fairness_depends_on_addresses() {
     let program = std::fs::read(env!("CARGO_BIN_EXE_simulator")).unwrap();
     // Its panics name its source files.
     assert!(!String::from_utf8_lossy(&program).contains("/parking_lot_core-"), "it links parking_lot");
+}
+
+fn upgrades(core: &str) {
+    let output = simulator(&format!("run 1 2 --core {core} --scenario upgrade --verbose"));
+    assert!(output.ends_with("2 passed, 0 failed\n") && output.contains("from the new build"), "{output}");
 }
 
 fn passes(arguments: &str) {
@@ -128,4 +188,91 @@ fn passes(arguments: &str) {
 fn simulator(arguments: &str) -> String {
     let output = Command::new(env!("CARGO_BIN_EXE_simulator")).args(arguments.split(' ')).output().unwrap();
     String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned()
+}
+
+mod raft {
+    use super::passes;
+
+    #[test]
+    fn whole_deployments_keep_their_promises_and_repeat_exactly() {
+        passes("1 40 --core raft --scenario deployment --repeat-every 10");
+    }
+
+    #[test]
+    fn one_disk_from_an_abandoned_history_loses_nothing_further() {
+        passes("1 4 --core raft --scenario deployment --round abandoned-disk");
+    }
+
+    #[test]
+    fn a_deployment_of_several_days_serves_while_its_faults_last() {
+        passes("1 3 --core raft --scenario long-deployment");
+    }
+
+    #[test]
+    fn an_upgrade_with_tokens_meets_traffic_and_keeps_the_promises() {
+        super::upgrades("raft");
+    }
+
+    #[test]
+    fn replicas_keep_their_promises_and_repeat_exactly() {
+        passes("1 200 --scenario replicas --repeat-every 10");
+    }
+
+    #[test]
+    fn receipts_resume_within_two_seconds_however_a_cut_moves() {
+        passes("1 20 --scenario replicas --round moving-cut");
+        passes("1 4 --core raft --scenario deployment --round moving-cut");
+    }
+
+    #[test]
+    fn a_long_chain_of_absences_and_one_minority_of_bad_disks_lose_nothing() {
+        passes("1 20 --scenario replicas --round long-chain");
+        passes("1 4 --core raft --scenario deployment --round long-chain");
+    }
+
+    /// Among these, seed 730040 empties two disks and then gives one of them an old copy.
+    #[test]
+    fn a_loss_of_most_disks_is_reported_unless_old_copies_hide_it() {
+        passes("730031 730050 --scenario replicas --round lost-majority");
+    }
+
+    #[test]
+    fn a_group_serves_and_restarts_while_a_minority_stays_sick() {
+        passes("1 16 --scenario replicas --round sick-minority");
+    }
+
+    #[test]
+    fn a_cold_start_goes_on_although_a_member_cannot_dial_or_its_disk_hangs() {
+        passes("1 16 --scenario replicas --round sick-at-a-restart");
+    }
+
+    #[test]
+    fn a_replica_whose_restores_are_slow_catches_up_while_writes_go_on() {
+        passes("1 8 --scenario replicas --round slow-restore");
+    }
+
+    #[test]
+    fn a_group_goes_on_once_its_dead_machines_are_declared_lost_or_replaced() {
+        passes("1 20 --scenario replicas --round replaced-machine");
+    }
+
+    #[test]
+    fn a_group_serves_and_restarts_while_a_replacement_waits_for_its_endorsers() {
+        passes("1 6 --scenario replicas --round unendorsed-chip");
+    }
+
+    #[test]
+    fn a_cold_start_does_not_wait_for_a_machine_that_lost_power_in_it() {
+        passes("1 40 --scenario replicas --round interrupted-cold-start");
+    }
+
+    #[test]
+    fn a_replica_builds_on_no_record_that_a_failed_sync_left_only_in_the_cache() {
+        passes("1 20 --scenario replicas --round dropped-writes");
+    }
+
+    #[test]
+    fn a_replica_of_another_build_is_named_as_the_reason_for_waiting() {
+        passes("1 1 --scenario another-build");
+    }
 }

@@ -1,17 +1,36 @@
 //! Adding the faults to the fleet's history, and having it judged.
 
-use std::{fs, time::Duration};
+use std::{collections::BTreeSet, fs, io, ops::Range, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use checker::history::{Event, Fault, Undone, read};
+use checker::history::{Answer, Event, Fault, Undone, read};
 
 use crate::faults::{Peers, Record};
 
-/// Fails if the history at `path`, whose times count from `began`, breaks a promise.
-pub fn judge(path: &str, faults: &[Record], began: Duration) -> Result<()> {
+/// Fails if the history at `path`, whose times count from `began`, breaks a promise. Returns how many receipts a later
+/// build gave.
+///
+/// Receipts that came in the time `unmarked` promise nothing, since everyone who knew of them may have forgotten.
+pub fn judge(
+    path: &str,
+    faults: &[Record],
+    began: Duration,
+    unmarked: Option<Range<Duration>>,
+) -> Result<usize> {
     let history = fs::read(path).context("the fleet left no history")?;
     String::from_utf8_lossy(&history).lines().for_each(|line| tracing::debug!(target: "history", "{line}"));
-    let mut events = read(&history[..]);
+    let mut events = read(&history[..]).collect::<io::Result<Vec<_>>>()?;
+    for event in &mut events {
+        if let (Event::Attempt(attempt), Some(unmarked)) = (event, &unmarked)
+            && attempt.answer == Answer::Saved
+            && unmarked.start <= began + Duration::from_millis(attempt.done_ms)
+            && began + Duration::from_millis(attempt.sent_ms) <= unmarked.end
+        {
+            attempt.answer = Answer::Unknown;
+        }
+    }
+    let by_a_later_build = receipts_of_a_later_build(&events);
+    let mut events = events.into_iter().map(Ok);
     let start = events.next();
     let struck = faults.iter().flat_map(|fault| events_of(fault, began)).map(Ok);
     let judgement = checker::judge(start.into_iter().chain(struck).chain(events))?;
@@ -37,7 +56,22 @@ pub fn judge(path: &str, faults: &[Record], began: Duration) -> Result<()> {
         has_lost_slots && check.is_some_and(|check| needs_a_release.contains(&check))
     };
     ensure!(judgement.gaps.iter().all(is_excused), "{}", judgement.gaps.join("; "));
-    Ok(())
+    Ok(by_a_later_build)
+}
+
+fn receipts_of_a_later_build(events: &[Event]) -> usize {
+    let (mut first_build, mut keys, mut uploads, mut receipts) = (None, BTreeSet::new(), BTreeSet::new(), 0);
+    for event in events {
+        match event {
+            Event::Key(key) if *first_build.get_or_insert(&key.build) != &key.build => {
+                _ = keys.insert(key.key)
+            }
+            Event::Sealed(upload) if keys.contains(&upload.key) => _ = uploads.insert(upload.serial),
+            Event::Attempt(it) if it.answer == Answer::Saved && uploads.contains(&it.serial) => receipts += 1,
+            _ => {}
+        }
+    }
+    receipts
 }
 
 fn events_of(fault: &Record, began: Duration) -> impl Iterator<Item = Event> {

@@ -5,16 +5,19 @@
 
 mod history;
 mod machines;
+mod mixes;
 mod roles;
 mod workload;
 
-use std::{cell::RefCell, fs, rc::Rc, thread::sleep, time::Duration};
+use std::{cell::RefCell, fs, path::Path, rc::Rc, thread::sleep, time::Duration};
 
-use ::deployment::{Binaries, Deployment, Node, Operator, Options, Role, Topology, init};
+use ::deployment::{
+    Binaries, Core, Deployment, MachineFolder, Node, NodeStatus, Operator, Options, Role, Topology, init,
+};
 use anyhow::{Context, Result, bail, ensure};
 use fleet::Served;
 use platform::ClockPlan;
-use protocol::GroupId;
+use protocol::{GRACE_SECONDS, GroupId, Slot};
 use rand::seq::SliceRandom;
 use tokio::runtime::{Builder, Runtime};
 
@@ -37,13 +40,16 @@ const SET_UP_S: u64 = 8;
 /// No fault begins this soon in the load, by when every role has written something.
 const WARM_UP: Duration = Duration::from_secs(1);
 
-/// No fault begins this close to the end of the load, so that receipts can be seen to resume.
-const CALM: Duration = Duration::from_secs(8);
-
 /// A long deployment begins with this much of an ordinary round, so that its lasting faults do not always meet a new one.
 const PRELUDE: Duration = Duration::from_secs(10);
 
 const SUPERVISE_EVERY: Duration = Duration::from_millis(250);
+
+/// A server that is asked about a fault's aim, or about its readiness, has this long to answer.
+const GLANCE: Duration = Duration::from_millis(100);
+
+/// How soon after the last release no server may have anything left to complain of.
+const SETTLES_WITHIN: Duration = Duration::from_secs(20);
 
 struct Cluster {
     deployment: Deployment,
@@ -51,6 +57,7 @@ struct Cluster {
     operator: Operator,
     runtime: Runtime,
     groups: u8,
+    rounds: &'static [Round],
     served: Served,
     /// When the last phone checks in.
     load_ends: Duration,
@@ -67,7 +74,7 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
     let until_start = Duration::from_millis(start_s * 1000 - platform::real_ms());
     let began = kernel().now + until_start;
     let load_ends = began + Duration::from_secs_f64(setting.workload.duration_s());
-    let (cluster, calm) = (Cluster::new(&setting, start_s, load_ends)?, load_ends - CALM);
+    let (cluster, calm) = (Cluster::new(&setting, start_s, load_ends)?, load_ends - setting.calm);
     let report = start_fleet(&setting, &cluster, start_s);
 
     let mut faults = Faults::start(&cluster, choices, random)?;
@@ -76,6 +83,7 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
     faults.demand_that_files_get_synced()?;
     if is_long {
         faults.play_round(began + PRELUDE)?;
+        faults.demand_that_losses_are_logged()?;
     }
     // These take the longest, so they come first. A run without checkpoints has no snapshot to restore.
     let mut agenda = vec![Round::SickMinority];
@@ -95,17 +103,25 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
     };
     faults.end_round()?;
 
-    history::judge(HISTORY, &faults.records, began)?;
-    if let Some(why) = report.unhealed {
+    let unmarked = faults.forgot_everywhere_at.map(|at| at - setting.unmarked_for()..at);
+    let saved_by_new_build = history::judge(HISTORY, &faults.records, began, unmarked)?;
+    if choices.core == Core::Segments {
+        cluster.demand_no_problems()?;
+    }
+    // The fleet knows nothing of our faults, so the silences that it reports are judged here.
+    if let Some(why) = report.unhealed.filter(|_| report.silences.is_empty()) {
         bail!(why);
     }
+    let at = |seconds| began + Duration::from_secs_f64(seconds);
+    for gap in &report.silences {
+        faults.check_last_silence(gap.group.0, at(gap.from_s)..at(gap.to_s))?;
+    }
     // A group that an upgrade adds or drains is not meant to give receipts all the time.
-    for gap in report.gaps.iter().filter(|_| !setting.upgrades) {
-        let at = |seconds| began + Duration::from_secs_f64(seconds);
+    for gap in report.gaps.iter().filter(|_| !setting.upgrades || choices.core == Core::Segments) {
         faults.check_gap_in_receipts(Peers::Group(gap.group.0), at(gap.from_s), at(gap.to_s))?;
     }
     let (saved, offered) = (report.check_ins.acknowledged, report.check_ins.offered);
-    let by_new_build = match cluster.served.receipts(GroupId(cluster.groups.into())) {
+    let by_new_build = match saved_by_new_build {
         0 => String::new(),
         receipts => format!(", with {receipts} receipts from the new build"),
     };
@@ -125,7 +141,7 @@ pub fn play_with_another_build(choices: Choices, random: &mut Random) -> Result<
     fs::write(cluster.deployment.machine("aggregator-0-1").own_build(), "another aggregator")?;
     for server in cluster.servers()? {
         let machine = kernel().add_machine(&server.name);
-        kernel().start(machine, move || (server.main)());
+        kernel().start(machine, move || (server.main)(&server.folder));
     }
     wait_for_line("is waiting for", Duration::from_secs(10));
     let complaint = cluster.complaint().unwrap_or_default();
@@ -172,7 +188,9 @@ impl Cluster {
             checkpoint_every_bytes: setting.checkpoint_every_bytes,
             ..Options::default()
         };
-        let deployment = init(&Topology::local(setting.shape, "127.0.0.1"), FOLDER, options)?;
+        let topology = Topology::local(setting.shape, "127.0.0.1");
+        let topology = if setting.has_own_keepers { topology.with_local_keepers() } else { topology };
+        let deployment = init(&topology, FOLDER, options)?;
         fs::write(roles::FIRST_BUILD, "an aggregator")?;
         let plan = fleet::agreed_plan(&setting.workload, start_s)?;
         for machine in deployment.topology()?.machines {
@@ -191,6 +209,7 @@ impl Cluster {
             plan,
             runtime,
             groups,
+            rounds: setting.rounds,
             served,
             load_ends,
         })
@@ -198,6 +217,26 @@ impl Cluster {
 
     fn nodes(&self) -> Vec<Node> {
         self.deployment.topology().expect("the topology can be read").nodes()
+    }
+
+    fn glance_at(&self, node: &Node) -> Option<NodeStatus> {
+        self.runtime
+            .block_on(async { tokio::time::timeout(GLANCE, self.operator.status(node)).await })
+            .ok()?
+            .ok()
+    }
+
+    /// Fails if some server would still have `tally status` call for a person.
+    fn demand_no_problems(&self) -> Result<()> {
+        let (nodes, deadline) = (self.nodes(), kernel().now + SETTLES_WITHIN);
+        loop {
+            let statuses = self.runtime.block_on(self.operator.statuses(&nodes));
+            let problem =
+                nodes.iter().zip(statuses).find_map(|(node, it)| Some((node, it.ok()?.problems.pop()?)));
+            let Some((node, problem)) = problem else { return Ok(()) };
+            ensure!(kernel().now < deadline, "long after the last fault, {} says that {problem}", node.name);
+            sleep(SUPERVISE_EVERY);
+        }
     }
 
     fn node_of(&self, server: &Server) -> Node {
@@ -211,34 +250,20 @@ impl System for Cluster {
             let machine = self.deployment.machine(&node.machine);
             let (folder, data) = (machine.path().to_owned(), machine.path().join("data"));
             let (peers, role) = (peers_of(&node), node.role);
-            Server { name: node.name, peers, folder, data, main: Rc::new(move || roles::run(role, &machine)) }
+            let main = move |folder: &Path| {
+                roles::run(role, &MachineFolder::at(folder).context("it has no folder")?)
+            };
+            Server { name: node.name, peers, folder, data, main: Rc::new(main) }
         };
         Ok(self.nodes().into_iter().map(server).collect())
     }
 
     fn rounds(&self) -> &'static [Round] {
-        use Round::*;
-        &[
-            Random,
-            MovingCut,
-            InterruptedColdStart,
-            LastGoodCopy,
-            UnsyncedWrites,
-            DroppedWrites,
-            LostMajority,
-            AbandonedDisk,
-            StalledRelease,
-            IssuerPowerCuts,
-            LongChain,
-        ]
+        self.rounds
     }
 
     fn leader(&self, peers: Peers) -> Option<String> {
-        let ask = |node: Node| {
-            let soon =
-                async { tokio::time::timeout(Duration::from_millis(100), self.operator.status(&node)).await };
-            Some((self.runtime.block_on(soon).ok()?.ok()?, node))
-        };
+        let ask = |node: Node| Some((self.glance_at(&node)?, node));
         let mut nodes = self.nodes();
         nodes.retain(|node| node.role.is_replicated() && peers_of(node) == peers);
         if nodes.iter().any(Node::writes_segments) {
@@ -256,7 +281,7 @@ impl System for Cluster {
     }
 
     fn until_next_close(&self) -> Option<Duration> {
-        let slot_at = |ms| protocol::Slot::at(self.plan.at(ms));
+        let slot_at = |ms| Slot::at(self.plan.at(ms));
         let now_ms = platform::real_ms();
         let wait_ms = (0..5000).step_by(5).find(|wait_ms| slot_at(now_ms + wait_ms) != slot_at(now_ms));
         wait_ms.map(Duration::from_millis)
@@ -269,6 +294,27 @@ impl System for Cluster {
     fn service(&self) -> Service {
         let receipts = (0..self.groups).map(|group| self.served.receipts(GroupId(group.into()))).collect();
         Service { receipts, releases: Some(self.served.releases()) }
+    }
+
+    fn saved(&self) -> Vec<usize> {
+        (0..self.groups).map(|group| self.served.saved(GroupId(group.into()))).collect()
+    }
+
+    fn next_release(&self) -> Option<(Slot, Duration)> {
+        // The job by serial number has a release for each hour of the load.
+        let now_ms = platform::real_ms();
+        let (now, speed) = (self.plan.at(now_ms), self.plan.speed_at(now_ms));
+        let end = Slot::at(now).max(Slot::at(self.plan.at(0)).plus(1));
+        let due_in = Duration::try_from_secs_f64((end.time() + GRACE_SECONDS - now) as f64 / speed).ok()?;
+        (due_in < self.load_left()).then_some((end, due_in))
+    }
+
+    fn has_released(&self, end: Slot) -> bool {
+        self.served.settled_until() >= Some(end)
+    }
+
+    fn is_ready(&self, server: &Server) -> bool {
+        self.glance_at(&self.node_of(server)).is_some_and(|status| status.waiting_for().is_none())
     }
 
     fn load_left(&self) -> Duration {
@@ -304,6 +350,7 @@ fn peers_of(node: &Node) -> Peers {
         (_, Some(group)) => Peers::Group(group.0),
         (Role::Ledger, _) => Peers::Ledger,
         (Role::Witness, _) => Peers::Witnesses,
+        (Role::Keeper, _) => Peers::Keepers,
         _ => Peers::Others,
     }
 }

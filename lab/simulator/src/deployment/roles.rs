@@ -18,17 +18,21 @@ pub fn run(role: Role, machine: &MachineFolder) -> Result<()> {
     if role == Role::Aggregator {
         return run_aggregator(machine, &read_toml(&config)?);
     }
-    run_to_exit(Builder::new_multi_thread(), async {
-        match role {
-            Role::Witness => witness::run(read_toml(&config)?, keeper::routes).await,
-            Role::Keeper => keeper::run(read_toml(&config)?).await,
-            Role::Ledger => ledger::run(read_toml(&config)?, platform::shutdown_signal()).await,
-            Role::Front => front::run(read_toml(&config)?).await,
-            Role::Issuer => issuer::run(read_toml(&config)?).await,
-            Role::Relay => relay::run(read_toml(&config)?).await,
-            Role::Aggregator => unreachable!("it has a runtime of its own"),
-        }
-    })
+    let has_one_thread = matches!(role, Role::Witness | Role::Keeper | Role::Ledger);
+    run_to_exit(
+        if has_one_thread { Builder::new_current_thread() } else { Builder::new_multi_thread() },
+        async {
+            match role {
+                Role::Witness => witness::run(read_toml(&config)?, keeper::routes).await,
+                Role::Keeper => keeper::run(read_toml(&config)?).await,
+                Role::Ledger => ledger::run(read_toml(&config)?, platform::shutdown_signal()).await,
+                Role::Front => front::run(read_toml(&config)?).await,
+                Role::Issuer => issuer::run(read_toml(&config)?).await,
+                Role::Relay => relay::run(read_toml(&config)?).await,
+                Role::Aggregator => unreachable!("it has a runtime of its own"),
+            }
+        },
+    )
 }
 
 /// Runs a process's main future. The runtime is not shut down afterwards, because the process ends.
@@ -52,7 +56,7 @@ fn run_aggregator(machine: &MachineFolder, config: &tee_emulator::Config) -> Res
     })
 }
 
-/// It keeps only the names of a node's later builds.
+/// It keeps a node's later builds in its machine's folder.
 struct PretendingChip {
     chip: tee_emulator::Chip,
     trust: Vec<u8>,
@@ -67,7 +71,7 @@ impl Launcher for PretendingChip {
     }
 
     fn keep(&self, binary: &[u8]) -> Result<()> {
-        platform::replace_file(Hash::of(binary).to_string(), &[])
+        platform::replace_file(Hash::of(binary).to_string(), binary)
     }
 
     fn launch(&self, build: Hash) -> Result<UnixStream> {

@@ -1,16 +1,20 @@
 //! The shape of a deployment and the load on it, drawn from the seed.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use anyhow::Result;
-use deployment::Shape;
+use deployment::{Core, Shape};
 use fleet::Workload;
 use rand::RngExt;
 
+use super::mixes;
 use crate::{Choices, Scenario, faults::Round, kernel::Random, pick};
 
 /// How long phones check in, in simulated seconds.
 const LOAD_S: u32 = 32;
+
+/// The same in a storm.
+const STORM_LOAD_S: u32 = 14;
 
 /// The same in a long deployment, which has time for a sick minority, a slow restore and some shorter rounds.
 const LONG_LOAD_S: u32 = 400;
@@ -28,12 +32,18 @@ pub struct Setting {
     pub workload: Workload,
     days: f64,
     pub upgrades: bool,
+    /// Whether segments' keepers run apart from the witnesses.
+    pub has_own_keepers: bool,
+    pub rounds: &'static [Round],
+    /// No fault begins this close to the end of the load, so that receipts can be seen to resume.
+    pub calm: Duration,
 }
 
 impl Setting {
     pub fn draw(scenario: Scenario, choices: Choices, random: &mut Random) -> Result<Self> {
         let (is_long, must_upgrade) = (scenario == Scenario::LongDeployment, scenario == Scenario::Upgrade);
-        let shape = Shape {
+        let (is_storm, has_nodes) = (scenario == Scenario::Storm, choices.core == Core::Segments);
+        let mut shape = Shape {
             core: choices.core,
             groups: if must_upgrade { 1 } else { pick(random, &[1, 1, 2]) },
             replicas: pick(random, &[3, 3, 3, 5]),
@@ -43,15 +53,25 @@ impl Setting {
                 || choices.round == Some(Round::IssuerPowerCuts),
             relays: pick(random, &[0, 1]),
         };
+        if is_storm {
+            let (groups, replicas) = pick(random, &[(1, 3), (1, 3), (1, 3), (1, 3), (1, 5), (2, 3)]);
+            shape = Shape { groups, replicas, tokens: false, relays: 0, ..shape };
+        }
         // From a checkpoint every few commands, so that whoever returns is sent one, to none in the whole run.
         let checkpoint_every_bytes = pick(random, &[2 << 10, 16 << 10, NO_CHECKPOINTS]);
         // From slots that outlast a restart, to runs that cross midnight. A long run sees keys erased and logs purged.
-        let days = pick(random, if is_long { &[3.0, 4.0, 6.0][..] } else { &[0.1, 0.25, 0.5, 1.25] });
+        let days = match scenario {
+            Scenario::LongDeployment => pick(random, &[3.0, 4.0, 6.0]),
+            Scenario::Storm => pick(random, &[0.08, 0.2, 0.4]),
+            _ => pick(random, &[0.1, 0.25, 0.5, 1.25]),
+        };
         // A long run demands receipts of every group, so it drains none.
-        let upgrades = !is_long && shape.groups == 1 && (random.random_ratio(1, 6) || must_upgrade);
+        let upgrades =
+            !is_long && (shape.groups == 1 || has_nodes) && (random.random_ratio(1, 6) || must_upgrade);
         let (days, load_s) = match is_long {
             true => (days, LONG_LOAD_S),
             false if upgrades && shape.tokens => (3.75, UPGRADE_LOAD_S),
+            false if is_storm => (days, STORM_LOAD_S),
             false => (days, LOAD_S),
         };
         let window_h = match days {
@@ -63,12 +83,13 @@ impl Setting {
         let rate = 10 * u32::from(shape.groups);
         // In a long run, each phone comes back on most days.
         let phones = if is_long { (1.25 * f64::from(rate * load_s) / days) as u32 } else { 2000 };
-        let upgrade = format!("{{ at_s = {}, kind = 'aggregator' }}", random.random_range(1..LOAD_S / 2));
+        let upgrade =
+            format!("{{ at_s = {}, kind = 'aggregator' }}", random.random_range(1..LOAD_S.min(load_s) / 2));
         let workload = Workload::parse(&format!(
             "seed = {seed}
              phones = {phones}
              days = {days}
-             drain_s = 4
+             drain_s = {drain_s}
              phase = [{{ duration_s = {load_s}, rate = {rate} }}]
              network = {{ lost_ack = 0.05, duplicate = 0.1, late = 0.3, late_h = {late_h} }}
              ledger = {{ history = 4 }}
@@ -79,6 +100,7 @@ impl Setting {
              publish = [{publish}]
              fault = [{{ at_s = {lie_at_s}, action = '{lie}', role = 'front', age_s = {lie_age_s} }}]",
             seed = random.random::<u32>(),
+            drain_s = if is_storm { 1 } else { 4 },
             late_h = pick(random, &[0.25, 1.0, 4.0]),
             // With tokens, some of these ask the issuer twice, or spend a token twice.
             attacks = if shape.tokens { 6 } else { 1 },
@@ -88,7 +110,15 @@ impl Setting {
             lie_age_s = random.random_range(1..20),
             publish = if upgrades { &upgrade } else { "" },
         ))?;
-        Ok(Self { shape, checkpoint_every_bytes, workload, days, upgrades })
+        let has_own_keepers = has_nodes && random.random_ratio(1, 3);
+        let (rounds, calm) =
+            (mixes::of(scenario, choices.core), Duration::from_secs(if is_storm { 2 } else { 8 }));
+        Ok(Self { shape, checkpoint_every_bytes, workload, days, upgrades, has_own_keepers, rounds, calm })
+    }
+
+    /// For how long a receipt may go without a mark in the ledger: ten minutes of the protocol's time, and a second to log it.
+    pub fn unmarked_for(&self) -> Duration {
+        Duration::from_secs_f64(self.workload.hour_s() / 6.0 + 1.0)
     }
 }
 
@@ -96,7 +126,12 @@ impl fmt::Display for Setting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Shape { groups, replicas, fronts, tokens, relays, .. } = self.shape;
         write!(f, "{groups}×{replicas} aggregators, {fronts} fronts, {} days", self.days)?;
-        let extras = [(tokens, "tokens"), (relays > 0, "a relay"), (self.upgrades, "an upgrade")];
+        let extras = [
+            (tokens, "tokens"),
+            (relays > 0, "a relay"),
+            (self.upgrades, "an upgrade"),
+            (self.has_own_keepers, "keepers"),
+        ];
         extras.iter().filter(|(has, _)| *has).try_for_each(|(_, extra)| write!(f, ", {extra}"))
     }
 }

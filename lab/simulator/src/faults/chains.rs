@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::{Faults, kinds::Fault};
 use crate::{
-    kernel::{Random, Stop, kernel},
+    kernel::{DiskHealth, Random, Stop, kernel},
     pick, pick_ms,
 };
 
@@ -64,7 +64,8 @@ impl Faults<'_> {
         Ok(())
     }
 
-    fn bring_back(&mut self, host: usize) -> Result<()> {
+    /// Ends the faults of one server, and starts it.
+    pub(super) fn bring_back(&mut self, host: usize) -> Result<()> {
         eprintln!("FAULT {} is back", self.hosts[host].server.name);
         let machine = self.hosts[host].machine;
         kernel().cuts.retain(|(from, to)| ![*from, *to].contains(&machine));
@@ -72,6 +73,8 @@ impl Faults<'_> {
         kernel().resume(machine);
         kernel().machines[machine].slowest_sync = self.usual_sync;
         kernel().machines[machine].crash_countdown = None;
+        kernel().machines[machine].starved_for = None;
+        kernel().machines[machine].disk_health = DiskHealth::Good;
         self.start_server(host)
     }
 }

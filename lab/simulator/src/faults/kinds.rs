@@ -1,6 +1,7 @@
 //! The kinds of fault, and what each does.
 
 use anyhow::Result;
+use deployment::Core;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 
 use super::{Disk, Faults, Peers, Record};
@@ -38,6 +39,9 @@ pub(super) enum Fault {
     FullDisk,
     FailingDisk,
     ClockJump,
+    /// Its threads wait for a core, as on a machine that is overloaded.
+    Starve,
+    StarveEverything,
     /// Most of the peers' disks, or all, are emptied or put back to old copies at once.
     LoseMajority,
     /// No fault: cuts heal, pauses end, and disks and clocks work again.
@@ -74,10 +78,15 @@ const KINDS: [(Fault, usize, f64); 21] = [
     (Fault::StartAll, 2, 1.0),
 ];
 
+/// Kinds that only runs of nodes have.
+const KINDS_FOR_NODES: [(Fault, usize, f64); 2] =
+    [(Fault::Starve, 2, 0.5), (Fault::StarveEverything, 2, 0.3)];
+
 impl Fault {
     /// Some of the kinds, each repeated as often as its weight.
-    pub fn draw_kinds(random: &mut Random) -> Vec<Self> {
-        let drawn = KINDS.into_iter().filter(|(_, _, share)| random.random_bool(*share));
+    pub fn draw_kinds(core: Core, random: &mut Random) -> Vec<Self> {
+        let more = KINDS_FOR_NODES.into_iter().filter(|_| core == Core::Segments);
+        let drawn = KINDS.into_iter().chain(more).filter(|(_, _, share)| random.random_bool(*share));
         drawn.flat_map(|(kind, weight, _)| vec![kind; weight]).collect()
     }
 }
@@ -86,8 +95,7 @@ impl Faults<'_> {
     pub(super) fn strike(&mut self, fault: Fault, target: usize) -> Result<()> {
         let random = &mut Random::from_rng(&mut self.random);
         let (how, machine) = (pick(random, &[Stop::Kill, Stop::PowerCut]), self.hosts[target].machine);
-        let (peers, everyone) =
-            (self.among(self.hosts[target].server.peers), (0..self.hosts.len()).collect::<Vec<_>>());
+        let (peers, everyone) = (self.among(self.hosts[target].server.peers), self.everyone());
         match fault {
             Fault::Stop => self.stop(&[target], how),
             Fault::Restart => self.restart(&[target], how)?,
@@ -130,6 +138,15 @@ impl Faults<'_> {
                 self.replace_disk(fault, victim, random);
                 self.supervise()?;
             }
+            Fault::Starve | Fault::StarveEverything => {
+                let starved = if fault == Fault::Starve { vec![target] } else { everyone };
+                let longest = pick_ms(random, &[30, 150, 600]);
+                self.record("pause", &starved, &format!("waits up to {longest:?} for a core"));
+                for host in starved {
+                    kernel().machines[self.hosts[host].machine].starved_for = Some(longest);
+                }
+            }
+            Fault::LoseMajority if self.keepers_forget => {}
             Fault::LoseMajority => self.lose_majority(peers, random)?,
             Fault::SlowDisk => {
                 self.record("slow-disk", &[target], "has a slow disk");
@@ -168,7 +185,7 @@ impl Faults<'_> {
     pub(super) fn isolate(&mut self, target: usize, random: &mut Random) {
         let (others, whom) = match random.random() {
             true => (self.among(self.hosts[target].server.peers), "its peers"),
-            false => ((0..self.hosts.len()).collect(), "every server"),
+            false => (self.everyone(), "every server"),
         };
         // The judge must know if a front cannot reach it.
         let fronts =
@@ -248,6 +265,19 @@ impl Faults<'_> {
         self.put_disk(victim, "restore-old-disk", what, &image, Disk::CopyFrom(time));
     }
 
+    /// Stops a witness, and empties the file of its keeper.
+    pub(super) fn lose_registers(&mut self, witness: usize) {
+        let mut image = kernel().back_up(&self.hosts[witness].server.data);
+        assert!(image.remove("registers"), "a witness has no file of registers");
+        self.put_disk(witness, "wipe-disk", "loses its registers", &image, Disk::Empty);
+    }
+
+    /// Tells the judge that the last fault cost these peers most of their disks.
+    pub(super) fn note_a_lost_majority(&mut self, peers: &[usize]) {
+        self.records.last_mut().expect("it was just recorded").majority_lost =
+            Some(self.hosts[peers[0]].server.peers);
+    }
+
     fn put_disk(&mut self, victim: usize, action: &'static str, what: &str, image: &Image, disk: Disk) {
         let host = &self.hosts[victim];
         let (machine, data) = (host.machine, host.server.data.clone());
@@ -260,6 +290,7 @@ impl Faults<'_> {
             peers.filter(|_| adds_to_a_loss);
         kernel().stop(machine, Stop::Kill);
         kernel().restore(machine, &data, image);
+        self.hosts[victim].is_behind = true;
 
         // An old copy that was taken before an emptied disk had been refilled is as empty as that disk.
         self.hosts[victim].disk = if image.has_bytes_except_in(&NO_DATA) { disk } else { Disk::Empty };
@@ -283,7 +314,7 @@ impl Faults<'_> {
         }
     }
 
-    fn lose_majority(&mut self, mut victims: Vec<usize>, random: &mut Random) -> Result<()> {
+    pub(super) fn lose_majority(&mut self, mut victims: Vec<usize>, random: &mut Random) -> Result<()> {
         let peers = self.hosts[victims[0]].server.peers;
         if !matches!(peers, Peers::Group(_) | Peers::Ledger) {
             return Ok(());
@@ -297,14 +328,14 @@ impl Faults<'_> {
         let rolls_back = random.random() && self.system.detects_rollbacks();
         let (fault, same_age) = (if rolls_back { Fault::OldDisk } else { Fault::EmptyDisk }, random.clone());
         victims.iter().for_each(|victim| self.replace_disk(fault, *victim, &mut same_age.clone()));
-        self.records.last_mut().expect("it was just recorded").majority_lost = Some(peers);
+        self.note_a_lost_majority(&victims);
         self.supervise()
     }
 
     /// Logs a fault, and notes it for the judge.
     pub(super) fn record(&mut self, action: &'static str, hosts: &[usize], what: &str) {
         let names = self.note(action, hosts).servers.join(", ");
-        eprintln!("FAULT {} {what}", if hosts.len() > 5 { "every server" } else { &names });
+        eprintln!("FAULT {} {what}", if hosts.len() == self.hosts.len() { "every server" } else { &names });
     }
 
     fn note(&mut self, action: &'static str, hosts: &[usize]) -> &Record {

@@ -6,14 +6,30 @@
 
 mod aim;
 mod chains;
+mod copies;
+mod keepers;
 mod kinds;
+mod quorums;
 mod replacements;
 mod rounds;
+mod service;
 mod sickness;
+mod silence;
+mod sites;
+mod storms;
 
-use std::{collections::BTreeSet, fmt, path::PathBuf, rc::Rc, thread::sleep, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fmt,
+    path::{Path, PathBuf},
+    rc::Rc,
+    thread::sleep,
+    time::Duration,
+};
 
 use anyhow::{Result, bail, ensure};
+use deployment::Core;
+use protocol::Slot;
 use rand::{
     SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -43,7 +59,7 @@ pub trait System {
     /// The servers that should be running now.
     fn servers(&self) -> Result<Vec<Server>>;
 
-    /// The rounds that it can play, besides random ones. One that is listed twice is drawn twice as often.
+    /// The rounds that it can play. One that is listed twice is drawn twice as often.
     fn rounds(&self) -> &'static [Round];
 
     /// The name of the server that leads these peers, if one does.
@@ -67,6 +83,26 @@ pub trait System {
 
     /// What clients have been given so far.
     fn service(&self) -> Service;
+
+    /// How many uploads each shard has said are saved.
+    fn saved(&self) -> Vec<usize> {
+        self.service().receipts
+    }
+
+    /// Where the next release to fall due ends, and how soon that is.
+    fn next_release(&self) -> Option<(Slot, Duration)> {
+        None
+    }
+
+    /// Whether an analyst has the final answer for a release that ends there, or later.
+    fn has_released(&self, _end: Slot) -> bool {
+        true
+    }
+
+    /// Whether that server says that it has caught up.
+    fn is_ready(&self, _server: &Server) -> bool {
+        self.complaint().is_none()
+    }
 
     /// For how much longer clients go on writing.
     fn load_left(&self) -> Duration {
@@ -121,8 +157,11 @@ pub struct Server {
     pub folder: PathBuf,
     /// The part of that which the program writes, and which faults may take.
     pub data: PathBuf,
-    pub main: Rc<dyn Fn() -> Result<()>>,
+    pub main: Rc<Main>,
 }
+
+/// Runs a server from its folder, or from a copy of that.
+pub type Main = dyn Fn(&Path) -> Result<()>;
 
 /// A set of servers that stand in for each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,6 +169,8 @@ pub enum Peers {
     Group(u32),
     Ledger,
     Witnesses,
+    /// Those that run apart from the witnesses.
+    Keepers,
     /// Fronts, relays and the issuer. They need no quorum.
     Others,
 }
@@ -149,6 +190,7 @@ pub struct Record {
 /// The faults of one run, and the servers that they strike.
 pub struct Faults<'a> {
     system: &'a dyn System,
+    core: Core,
     random: Random,
     /// The kinds that this run draws from. Leaving some out lets the others pile up.
     kinds: Vec<Fault>,
@@ -163,6 +205,13 @@ pub struct Faults<'a> {
     /// How many promises had been made in this round's cold starts when old copies first hid the loss of a majority.
     promises_before_rollback: Option<usize>,
     slowest_recovery: Duration,
+    /// When the last round's faults ended.
+    repaired_at: Duration,
+    /// Several keepers have forgotten at once in this run, or are about to.
+    keepers_forget: bool,
+    /// When most of a triple's stores did so together with them.
+    pub forgot_everywhere_at: Option<Duration>,
+    played: Vec<Round>,
 }
 
 /// A server, and what has been done to it.
@@ -173,6 +222,8 @@ struct Host {
     backups: Vec<(Duration, Image)>,
     disk: Disk,
     may_lose_its_disk: bool,
+    /// It has lost a disk, and has not said since that it is ready.
+    is_behind: bool,
     /// Its disk has been full or failing in this round, which is a reason for its process to exit.
     may_exit: bool,
     /// Its disk, or some backup of it, may be damaged or from a history that its peers have given up.
@@ -204,10 +255,11 @@ impl<'a> Faults<'a> {
         kernel().slowest_wake = pick_ms(&mut random, &[0, 2, 20]);
         kernel().cores = pick(&mut random, &[1, 1, 2]);
         let usual_sync = pick_ms(&mut random, &[2, 8, 40]);
-        let kinds = Fault::draw_kinds(&mut random);
+        let kinds = Fault::draw_kinds(choices.core, &mut random);
         let (hosts, records, slowest_recovery) = (Vec::new(), Vec::new(), Duration::ZERO);
         let mut faults = Self {
             system,
+            core: choices.core,
             random,
             kinds,
             only_round: choices.round,
@@ -218,6 +270,10 @@ impl<'a> Faults<'a> {
             cuts: Vec::new(),
             promises_before_rollback: None,
             slowest_recovery,
+            repaired_at: Duration::ZERO,
+            keepers_forget: false,
+            forgot_everywhere_at: None,
+            played: Vec::new(),
         };
         faults.end_round()?;
         faults.slowest_recovery = Duration::ZERO;
@@ -230,12 +286,17 @@ impl<'a> Faults<'a> {
         self.follow_servers()?;
         self.heal()?;
         let repaired = kernel().now;
+        self.repaired_at = repaired;
         self.records.iter_mut().for_each(|record| _ = record.undone.get_or_insert(repaired));
         self.system.begin_recovery();
         loop {
             self.supervise()?;
             let took = kernel().now - repaired;
-            match self.system.complaint() {
+            let terminating =
+                self.hosts.iter().find(|host| !host.is_retired && kernel().is_terminating(host.machine));
+            let terminating =
+                terminating.map(|host| format!("{} has not ended after SIGTERM", host.server.name));
+            match terminating.or_else(|| self.system.complaint()) {
                 Some(complaint) if took > RECOVERS_WITHIN => {
                     bail!("no recovery after {took:.1?}: {complaint}")
                 }
@@ -247,9 +308,9 @@ impl<'a> Faults<'a> {
                 None => {
                     eprintln!("RECOVERED after {took:.1?}");
                     self.slowest_recovery = self.slowest_recovery.max(took);
-                    self.hosts
-                        .iter_mut()
-                        .for_each(|host| (host.may_exit, host.disk) = (false, Disk::Untouched));
+                    for host in &mut self.hosts {
+                        (host.may_exit, host.is_behind, host.disk) = (false, false, Disk::Untouched);
+                    }
                     self.promises_before_rollback = None;
                     self.check_disks()?;
                     return self.system.check().map(|()| took);
@@ -303,7 +364,7 @@ impl<'a> Faults<'a> {
             kernel.resume(host.machine);
             let machine = &mut kernel.machines[host.machine];
             (machine.slowest_sync, machine.disk_health) = (self.usual_sync, DiskHealth::Good);
-            (machine.crash_countdown, machine.slow_reads) = (None, None);
+            (machine.crash_countdown, machine.slow_reads, machine.starved_for) = (None, None, None);
         }
         Ok(())
     }
@@ -315,8 +376,8 @@ impl<'a> Faults<'a> {
             bail!("{} exited: {why}", server.name);
         }
         if !is_retired && !kernel.is_running(*machine) {
-            let main = server.main.clone();
-            kernel.start(*machine, move || main());
+            let Server { main, folder, .. } = server.clone();
+            kernel.start(*machine, move || main(&folder));
         }
         Ok(())
     }
@@ -345,6 +406,7 @@ impl<'a> Faults<'a> {
                 backups: Vec::new(),
                 disk: Disk::Untouched,
                 may_lose_its_disk: false,
+                is_behind: false,
                 may_exit: false,
                 may_find_damage: false,
                 has_wrong_clock: false,
@@ -370,7 +432,8 @@ impl<'a> Faults<'a> {
             _ if host.is_retired => 0,
             Peers::Group(_) => 6,
             Peers::Ledger => 4,
-            Peers::Witnesses | Peers::Others => 1,
+            Peers::Witnesses | Peers::Keepers if self.core == Core::Segments => 2,
+            Peers::Witnesses | Peers::Keepers | Peers::Others => 1,
         };
         self.hosts.choose_weighted(&mut self.random, weight).expect("some server is running").server.peers
     }
@@ -391,6 +454,10 @@ impl<'a> Faults<'a> {
         hosts.iter().map(count).sum()
     }
 
+    fn everyone(&self) -> Vec<usize> {
+        (0..self.hosts.len()).collect()
+    }
+
     fn among(&self, peers: Peers) -> Vec<usize> {
         (0..self.hosts.len()).filter(|host| self.hosts[*host].server.peers == peers).collect()
     }
@@ -400,8 +467,9 @@ impl fmt::Display for Faults<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "{} faults; the slowest recovery took {:.1} s",
+            "{} faults in {:?}; the slowest recovery took {:.1} s",
             self.records.len(),
+            self.played,
             self.slowest_recovery.as_secs_f64()
         )
     }

@@ -60,18 +60,40 @@ impl Faults<'_> {
             .context("the endorsers cannot sign")
     }
 
+    /// Receipts must go on at another triple if there is one, and here once the machines are replaced.
+    pub(super) fn replace_a_majority(&mut self, nodes: &[usize], random: &mut Random) -> Result<()> {
+        let dead = &nodes[..random.random_range(nodes.len() / 2 + 1..=nodes.len())];
+        self.stop(dead, Stop::any(random));
+        self.note_a_lost_majority(dead);
+        if self.system.saved().len() > 1 {
+            self.demand_receipts("most of one triple died")?;
+        }
+        sleep(pick_ms(random, &[0, 1000, 4000]));
+        if random.random() {
+            self.declare_lost(dead)?;
+            sleep(pick_ms(random, &[0, 1000, 4000]));
+        }
+        dead.iter().try_for_each(|node| self.replace_machine(*node, true, random))?;
+        self.demand_receipts("most of a triple was replaced")
+    }
+
     fn restart_some(&mut self, replicas: &mut [usize], random: &mut Random) -> Result<()> {
         replicas.shuffle(random);
         self.restart(&replicas[..random.random_range(1..=replicas.len())], pick(random, &STOPS))
     }
 
-    fn declare_lost(&self, dead: &[usize]) -> Result<()> {
+    pub(super) fn declare_lost(&self, dead: &[usize]) -> Result<()> {
         let lost: Vec<_> = dead.iter().map(|replica| self.hosts[*replica].server.clone()).collect();
         lost.iter().for_each(|server| eprintln!("FAULT {} is declared lost", server.name));
         until_it_works(|| self.system.declare_lost(&lost)).context("no machine can be declared lost")
     }
 
-    fn replace_machine(&mut self, replica: usize, is_endorsed: bool, random: &mut Random) -> Result<()> {
+    pub(super) fn replace_machine(
+        &mut self,
+        replica: usize,
+        is_endorsed: bool,
+        random: &mut Random,
+    ) -> Result<()> {
         let host = &mut self.hosts[replica];
         eprintln!(
             "FAULT {} is replaced{}",

@@ -4,6 +4,7 @@ use std::{thread::sleep, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
+use deployment::Core;
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -59,6 +60,38 @@ pub enum Round {
     ReplacedMachine,
     /// A replacement waits for its endorsers. The others must serve, and restart in turn
     UnendorsedChip,
+    /// Several short faults a second, mostly of nodes and keepers. A disk is lost whenever its peers say that they are ready
+    Storm,
+    /// One disk after another is wiped or restored, each as soon as the last server says that it is ready
+    RestoresInTurn,
+    /// A store confirms a batch and is wiped before another gets it. It must not be ready until it has that batch again
+    StaleConfirmation,
+    /// Both stores of a new segment lose their disks in turn, the first before the segment is logged. Nothing may be lost
+    LateOpen,
+    /// A site dies, hangs or is cut off. Receipts and releases must go on
+    LostSite,
+    /// A site returns on old disks while another is away. Receipts must resume
+    RestoredSite,
+    /// Every proposer is down, or two witnesses are. Receipts must go on while nodes restart
+    LedgerDown,
+    /// No proposer or keeper has the witnessed entries, until a copy turns up
+    LostLog,
+    /// Several keepers are wiped or restored at once. Nothing may be lost
+    ForgetfulKeepers,
+    /// Too few keepers run, until empty ones start
+    KeepersDown,
+    /// The keepers lose power, and a node dies for good. Receipts must resume, and releases once it is declared lost
+    FatalPowerCut,
+    /// Several keepers and most stores forget together. Only what no mark covered may be missing from a release
+    ForgetfulEveryone,
+    /// Most of a triple dies for good, and is replaced
+    ReplacedTriple,
+    /// A copy of one node runs beside it. Nothing may be lost
+    Twin,
+    /// A copy of a whole triple runs beside it, and takes uploads. They must be counted, unless it ends within seconds
+    CopiedTriple,
+    /// Most of a triple's disks are lost as the load ends. The hours after its recovery have no uploads, and must not be lost
+    LossBeforeALull,
 }
 
 impl Round {
@@ -93,9 +126,12 @@ impl Faults<'_> {
     /// Plays one round, in which no fault begins after `deadline`. Then it repairs everything and awaits the recovery.
     pub fn play_round(&mut self, deadline: Duration) -> Result<()> {
         let (focus, random) = (self.choose_focus(), &mut Random::from_rng(&mut self.random));
-        let round =
-            if random.random_ratio(2, 3) { Round::Random } else { pick(random, self.system.rounds()) };
-        let round = self.only_round.filter(|only| self.has_time_for(*only)).unwrap_or(round);
+        let is_random = self.core == Core::Raft && random.random_ratio(2, 3);
+        let round = if is_random { Round::Random } else { pick(random, self.system.rounds()) };
+        let round = self
+            .only_round
+            .filter(|only| self.core == Core::Segments || self.has_time_for(*only))
+            .unwrap_or(round);
         let is_aimed = self.only_round.is_some_and(|only| only != Round::Random) && !self.aims_at_any_peers;
         let focus = if is_aimed { Peers::Group(0) } else { focus };
         self.play(round, focus, deadline, random)
@@ -109,7 +145,7 @@ impl Faults<'_> {
         let Some(&drawn) = rounds.choose(random) else { return Ok(false) };
         let round = preferred.filter(|round| rounds.contains(round)).unwrap_or(drawn);
         let focus = match (round, focus) {
-            (Round::SickMinority, Peers::Witnesses) | (_, Peers::Group(_)) => focus,
+            (Round::SickMinority, Peers::Witnesses | Peers::Keepers) | (_, Peers::Group(_)) => focus,
             (_, Peers::Ledger) if round != Round::UnendorsedChip => focus,
             _ => Peers::Group(0),
         };
@@ -122,6 +158,10 @@ impl Faults<'_> {
 
     fn play(&mut self, round: Round, focus: Peers, deadline: Duration, random: &mut Random) -> Result<()> {
         eprintln!("ROUND {round:?}, aimed at {focus:?}");
+        self.played.push(round);
+        if self.core == Core::Segments && self.play_on_nodes(round, focus, deadline, random)? {
+            return self.end_round().map(drop);
+        }
         let mut replicas = self.among(focus);
         replicas.retain(|_| matches!(focus, Peers::Group(_) | Peers::Ledger) || round == Round::SickMinority);
         replicas.shuffle(random);
@@ -143,16 +183,62 @@ impl Faults<'_> {
             (Round::ReplacedMachine, 3.., _) => self.replace_a_minority(&replicas, random)?,
             (Round::UnendorsedChip, 3.., _) => self.keep_a_chip_unendorsed(&replicas, random)?,
             (Round::LongChain, 3.., _) => self.play_a_long_chain(&replicas, deadline, random)?,
-            (Round::AbandonedDisk, 3.., _) if !has_lost_a_majority && self.system.detects_rollbacks() => {
+            (Round::AbandonedDisk, 3.., _)
+                if !has_lost_a_majority && !self.keepers_forget && self.system.detects_rollbacks() =>
+            {
                 self.bring_back_an_abandoned_disk(&replicas, deadline, random)?
             }
             (Round::LostMajority, 3.., _) => {
                 let fault = if has_lost_a_majority { Fault::OldDisk } else { Fault::LoseMajority };
                 self.strike_at_random(focus, deadline, Some(fault))?
             }
-            _ => self.strike_at_random(focus, deadline, None)?,
+            _ => {
+                *self.played.last_mut().expect("it was just noted") = Round::Random;
+                self.strike_at_random(focus, deadline, None)?
+            }
         }
         self.end_round().map(drop)
+    }
+
+    /// Plays `round` if it is one that only nodes have, and this run can have it. Returns whether it did.
+    fn play_on_nodes(
+        &mut self,
+        round: Round,
+        focus: Peers,
+        deadline: Duration,
+        random: &mut Random,
+    ) -> Result<bool> {
+        let mut nodes = self.among(if let Peers::Group(_) = focus { focus } else { Peers::Group(0) });
+        nodes.shuffle(random);
+        match round {
+            Round::Storm => self.play_a_storm(&nodes, deadline, random)?,
+            Round::RestoresInTurn => self.restore_in_turn(&nodes, deadline, random)?,
+            Round::LastGoodCopy if focus != Peers::Ledger => self.hide_the_last_good_store(&nodes, random)?,
+            Round::UnendorsedChip => self.keep_a_chip_unendorsed(&nodes, random)?,
+            Round::StaleConfirmation if nodes.len() == 3 => self.outlive_a_confirmation(&nodes, random)?,
+            Round::LateOpen if nodes.len() == 3 => self.refill_before_an_open(&nodes, random)?,
+            Round::LostSite => self.lose_a_site(random)?,
+            Round::RestoredSite => self.restore_a_site_beside_an_absent_one(random)?,
+            Round::LedgerDown => self.serve_without_the_ledger(&nodes, random)?,
+            Round::FatalPowerCut => self.lose_a_node_in_a_power_cut(&nodes, random)?,
+            Round::Twin => self.run_a_twin(nodes[0], random)?,
+            Round::LostLog if self.let_keepers_forget() => self.lose_the_log_for_a_while(random)?,
+            Round::ForgetfulKeepers if self.let_keepers_forget() => {
+                self.make_keepers_forget(&nodes, random)?
+            }
+            Round::KeepersDown if self.let_keepers_forget() => self.keep_keepers_down(random)?,
+            Round::ForgetfulEveryone if !self.keepers_forget && self.let_keepers_forget() => {
+                self.forget_everywhere(&nodes, random)?
+            }
+            Round::ReplacedTriple if !self.keepers_forget => self.replace_a_majority(&nodes, random)?,
+            Round::CopiedTriple if !self.keepers_forget => self.run_a_copy_of(&nodes, random),
+            Round::LossBeforeALull if !self.keepers_forget => {
+                sleep(self.system.load_left().saturating_sub(pick_ms(random, &[0, 500, 2000])));
+                self.lose_majority(nodes, random)?
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
     }
 
     /// Fails if `group` gave no receipt between these times, and a moving cut is to blame for too much of that.
@@ -201,7 +287,7 @@ impl Faults<'_> {
 
     fn interrupt_a_cold_start(&mut self, replicas: &[usize], random: &mut Random) -> Result<()> {
         self.restart(replicas, Stop::Kill)?;
-        wait_for_line("promised a new generation", Duration::from_secs(2));
+        wait_for_line(self.cue_of_a_start(), Duration::from_secs(2));
         sleep(pick_ms(random, &[0, 2, 10, 40]).mul_f64(random.random()));
         self.restart(&replicas[..1], Stop::PowerCut)?;
         let took = self.end_round()?;
@@ -294,8 +380,7 @@ impl Faults<'_> {
             self.hosts[*replica].may_find_damage = true;
             self.restore_backup(*replica, self.hosts[*replica].backups.len() - 2, "is rolled back");
         }
-        self.records.last_mut().expect("it was just recorded").majority_lost =
-            Some(self.hosts[victim].server.peers);
+        self.note_a_lost_majority(replicas);
         // The judge excuses every loss of the round in which a majority was lost.
         self.end_round()?;
         sleep(pick_ms(random, &[2000, 5000]));
@@ -321,8 +406,8 @@ impl Faults<'_> {
         Ok(())
     }
 
-    /// First the issuer alone crashes during slow syncs, three times whatever the deadline. But the ledger and the witnesses keep
-    /// copies of its register, so a line that is not durable is forgotten only if they lose power too, which follows.
+    /// First the issuer alone crashes during slow syncs, three times whatever the deadline. But the witnesses keep
+    /// its register, so a line that is not durable is forgotten only if they lose power too, which follows.
     /// Attackers ask for a second token within four seconds of the first, so everything returns at once.
     fn keep_cutting_power(&mut self, issuer: usize, deadline: Duration, random: &mut Random) -> Result<()> {
         let machine = self.hosts[issuer].machine;

@@ -3,6 +3,7 @@
 use std::{thread::sleep, time::Duration};
 
 use anyhow::{Result, ensure};
+use deployment::Core;
 use rand::{RngExt, seq::SliceRandom};
 
 use super::{Faults, Host, Service};
@@ -29,12 +30,22 @@ const COLD_START: &str = "starts from the log";
 /// The paths of a replica's snapshots hold this. A restore reads every file there but the manifest.
 const SNAPSHOT_FILES: &str = "/checkpoint/";
 
+/// A node is refilled with some hundreds of syncs, which take about as long as this many of the slowest.
+const SLOW_SYNCS_IN_A_REFILL: u32 = 100;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Sickness {
+pub(super) enum Sickness {
     Dead,
     HungDisk,
     CannotBeDialled,
     CannotDial,
+    Paused,
+    CutOff,
+}
+
+impl Sickness {
+    pub const ALL: [Self; 6] =
+        [Self::Dead, Self::HungDisk, Self::CannotBeDialled, Self::CannotDial, Self::Paused, Self::CutOff];
 }
 
 impl Faults<'_> {
@@ -47,8 +58,7 @@ impl Faults<'_> {
         }
         let count = random.random_range(1..=(replicas.len() - 1) / 2);
         let (sick, healthy) = replicas.split_at_mut(count);
-        let all = [Sickness::Dead, Sickness::HungDisk, Sickness::CannotBeDialled, Sickness::CannotDial];
-        let (sickness, began) = (pick(random, &all), kernel().now);
+        let (sickness, began) = (pick(random, &Sickness::ALL[..4]), kernel().now);
         sick.iter().for_each(|replica| self.make_sick(*replica, sickness));
         while kernel().now < began + UNTIL_IT_IS_REMOVED && !self.system.load_left().is_zero() {
             let since = kernel().now - began;
@@ -81,12 +91,19 @@ impl Faults<'_> {
         let victim = self.spare_disk(replicas[0], random);
         // A restore that is repeated for ever ends with the load.
         let limit = |restore: Duration| 2 * restore + super::RECOVERS_WITHIN;
-        let mut restores = [5, 20, 70, 130].map(Duration::from_secs).to_vec();
-        restores.retain(|restore| limit(*restore) < self.system.load_left());
-        let (restore, Host { server, machine, .. }) = (pick(random, &restores), &self.hosts[victim]);
+        let restores = [5, 20, 70, 130].map(Duration::from_secs);
+        let fitting = restores.partition_point(|restore| limit(*restore) < self.system.load_left());
+        // With `--round`, this is played even when none fits.
+        let restore = pick(random, &restores[..fitting.max(1)]);
+        let Host { server, machine, .. } = &self.hosts[victim];
         eprintln!("FAULT {} will take {restore:?} to restore a snapshot", server.name);
         let machine = *machine;
-        kernel().machines[machine].slow_reads = Some(SlowReads::new(SNAPSHOT_FILES, restore));
+        match self.core {
+            Core::Raft => {
+                kernel().machines[machine].slow_reads = Some(SlowReads::new(SNAPSHOT_FILES, restore))
+            }
+            Core::Segments => kernel().machines[machine].slowest_sync = restore / SLOW_SYNCS_IN_A_REFILL,
+        }
         self.replace_disk(super::Fault::EmptyDisk, victim, random);
         self.start_server(victim)?;
         let deadline = kernel().now + limit(restore);
@@ -139,7 +156,7 @@ impl Faults<'_> {
         }
         self.supervise()?;
         if is_in_the_cold_start {
-            wait_for_line("promised a new generation", Duration::from_millis(500));
+            wait_for_line(self.cue_of_a_start(), Duration::from_millis(500));
             sleep(pick_ms(random, &[0, 2, 10, 40]).mul_f64(random.random()));
             sick.iter().for_each(|replica| self.make_sick(*replica, sickness));
         }
@@ -161,12 +178,19 @@ impl Faults<'_> {
         self.restart(replicas, Stop::PowerCut)
     }
 
-    fn make_sick(&mut self, replica: usize, sickness: Sickness) {
+    pub(super) fn make_sick(&mut self, replica: usize, sickness: Sickness) {
         let machine = self.hosts[replica].machine;
         let others = self.hosts.iter().map(|host| host.machine).filter(|other| *other != machine);
         match sickness {
             Sickness::Dead => return self.stop(&[replica], Stop::PowerCut),
             Sickness::HungDisk => return self.spoil_disk(replica, DiskHealth::Hung),
+            Sickness::Paused => {
+                self.record("pause", &[replica], "pauses");
+                return kernel().pause(machine);
+            }
+            Sickness::CutOff => {
+                kernel().cuts.extend(others.flat_map(|other| [(other, machine), (machine, other)]))
+            }
             Sickness::CannotBeDialled => kernel().blocked_dials.extend(others.map(|other| (other, machine))),
             Sickness::CannotDial => kernel().blocked_dials.extend(others.map(|other| (machine, other))),
         }
@@ -175,6 +199,10 @@ impl Faults<'_> {
 
     /// Waits until every group has given receipts steadily, and a release has come if the system makes any.
     pub(super) fn demand_service(&self, event: &str) -> Result<()> {
+        // Too little load is left to show that a minute has passed without service.
+        if self.core == Core::Segments && self.system.load_left() < GOES_ON_WITHIN {
+            return self.demand_receipts(event);
+        }
         let (deadline, mut steady_s, first) = (kernel().now + GOES_ON_WITHIN, 0, self.system.service());
         while !self.system.load_left().is_zero() {
             let before = self.system.service().receipts;

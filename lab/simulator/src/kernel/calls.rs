@@ -187,7 +187,7 @@ fn about_files(number: c_long, call: Arguments) -> Result<Option<usize>, i32> {
         SYS_fsync | SYS_fdatasync => files::sync(descriptor)?,
         SYS_lseek => kernel().seek(descriptor, call.word(1).cast_signed(), call.int(2))?,
         SYS_ftruncate => kernel().set_length(descriptor, call.word(1))?,
-        SYS_flock => kernel().lock(descriptor, call.int(1))?,
+        SYS_flock => files::lock(descriptor, call.int(1))?,
         SYS_mkdir => kernel().make_folder(AT_FDCWD, call.text(0), call.int(1) as u32)?,
         SYS_mkdirat => kernel().make_folder(descriptor, call.text(1), call.int(2) as u32)?,
         SYS_unlink | SYS_rmdir => kernel().remove(AT_FDCWD, call.text(0), number == SYS_rmdir)?,

@@ -301,6 +301,13 @@ impl Image {
         }
     }
 
+    /// Removes everything in it whose name begins with `prefix`, and says whether there was anything.
+    pub fn remove(&mut self, prefix: &str) -> bool {
+        let Self::Folder(entries) = self else { return false };
+        let here = entries.extract_if(.., |name, _| name.starts_with(prefix)).count();
+        here + entries.values_mut().map(|inside| usize::from(inside.remove(prefix))).sum::<usize>() > 0
+    }
+
     /// A file that holds `bytes`.
     pub fn file(bytes: &[u8]) -> Self {
         let mut contents = Contents::default();

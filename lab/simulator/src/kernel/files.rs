@@ -22,6 +22,7 @@ use super::{
 const WORKING_FOLDER: &str = "/proc/self/cwd/";
 
 const FASTEST_SYNC: Duration = Duration::from_micros(100);
+const TRY_A_LOCK_EVERY: Duration = Duration::from_millis(10);
 const HUNG_SYNC_RETRIES_EVERY: Duration = Duration::from_millis(250);
 
 /// Makes the files of a folder slow to read, as if they held gigabytes.
@@ -100,6 +101,17 @@ pub(super) fn write(descriptor: i32, bytes: &[u8], offset: Option<usize>) -> Out
         kernel.open_file(descriptor)?.position = at + bytes.len();
     }
     Ok(bytes.len())
+}
+
+/// Takes or gives up an exclusive lock.
+pub(super) fn lock(descriptor: i32, operation: i32) -> Outcome {
+    loop {
+        let outcome = kernel().try_to_lock(descriptor, operation);
+        if outcome != Err(libc::EWOULDBLOCK) || operation & libc::LOCK_NB != 0 {
+            return outcome;
+        }
+        threads::sleep(TRY_A_LOCK_EVERY);
+    }
 }
 
 /// Acts on the whole file, whatever part of it was named.
@@ -187,7 +199,10 @@ impl Kernel {
             }
             Some(_) if has(libc::O_CREAT | libc::O_EXCL) => return Err(EEXIST),
             Some(inode) => inode,
-            None if has(libc::O_CREAT) => self.create(place, mode, Kind::File(File::default()))?,
+            None if has(libc::O_CREAT) => {
+                self.tell_of_file("names", path);
+                self.create(place, mode, Kind::File(File::default()))?
+            }
             None => return Err(ENOENT),
         };
         if has(libc::O_DIRECTORY) && !has(libc::O_TMPFILE) {
@@ -233,8 +248,7 @@ impl Kernel {
         Ok(0)
     }
 
-    /// Takes or gives up an exclusive lock, without waiting.
-    pub(super) fn lock(&mut self, descriptor: i32, operation: i32) -> Outcome {
+    fn try_to_lock(&mut self, descriptor: i32, operation: i32) -> Outcome {
         let (id, inode) = (self.description_of(descriptor)?, self.open_file(descriptor)?.inode);
         let holder = &mut self.inodes.0[inode].locked_by;
         if holder.is_some_and(|holder| holder != id) {
@@ -266,10 +280,12 @@ impl Kernel {
             return Err(libc::ENOTEMPTY);
         }
         self.inodes.folder(folder)?.change(vec![(name, None)]);
+        self.tell_of_file("removes", path);
         Ok(0)
     }
 
     pub(super) fn rename(&mut self, old: (i32, &str), new: (i32, &str), may_replace: bool) -> Outcome {
+        self.tell_of_file("names", new.1);
         let (old, new) = (self.place(old.0, old.1)?, self.place(new.0, new.1)?);
         let inode = old.inode.ok_or(ENOENT)?;
         if let Some(replaced) = new.inode {

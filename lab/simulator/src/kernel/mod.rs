@@ -13,6 +13,7 @@
 //! | `network` | TCP, with delays, cuts and retransmission |
 //! | `disk`, `files` | What survives a power cut; the file system's calls |
 //! | `entropy` | Randomness |
+//! | `memory`, `signatures` | Nothing. They make a run cheaper |
 #![allow(unsafe_code)]
 
 mod arguments;
@@ -21,8 +22,10 @@ mod descriptors;
 mod disk;
 mod entropy;
 mod files;
+mod memory;
 mod network;
 mod processes;
+mod signatures;
 mod statics;
 mod thread_locals;
 mod threads;
@@ -39,7 +42,7 @@ use rand::{RngExt, SeedableRng};
 pub use self::{
     disk::{DiskHealth, Image},
     files::SlowReads,
-    processes::{Ending, Stop, wait_for_line},
+    processes::{Ending, Stop, wait_for_any_line, wait_for_line},
     trap::{exit, print},
 };
 
@@ -95,6 +98,8 @@ pub struct Machine {
     pub clock_error_ms: i64,
     /// The longest that a sync takes.
     pub slowest_sync: Duration,
+    /// If set, its threads often wait for a core, for up to this long.
+    pub starved_for: Option<Duration>,
     /// If set, reading some of its files is slow.
     pub slow_reads: Option<SlowReads>,
     /// Whether its disk works.
@@ -117,12 +122,12 @@ enum Timer {
     Deliver(network::SocketId),
 }
 
-struct Global(OnceCell<RefCell<Kernel>>);
+struct OneThread<T>(T);
 
 // SAFETY: a process that simulates has only one real thread.
-unsafe impl Sync for Global {}
+unsafe impl<T> Sync for OneThread<T> {}
 
-static KERNEL: Global = Global(OnceCell::new());
+static KERNEL: OneThread<OnceCell<RefCell<Kernel>>> = OneThread(OnceCell::new());
 
 /// The simulated world. Do not hold it across a system call, which needs it too.
 pub fn kernel() -> RefMut<'static, Kernel> {
@@ -137,6 +142,9 @@ pub fn progress() -> (Duration, u64) {
 
 /// Turns this process into a simulation, and runs `scenario` in it. The scenario ends it by calling [`exit`].
 pub fn simulate(seed: u64, scenario: impl FnOnce() + 'static) -> anyhow::Result<std::convert::Infallible> {
+    // Variables such as `RUST_BACKTRACE` and `TOKIO_WORKER_THREADS` would change the run.
+    // SAFETY: there is only one thread.
+    unsafe { libc::clearenv() };
     let mut first = Kernel {
         now: Duration::ZERO,
         machines: Vec::new(),

@@ -2,17 +2,18 @@
 //!
 //! Bytes arrive in order, after a random delay. Over a link that is cut nothing is refused: the sender retransmits, and
 //! waits twice as long each time, as Linux does. So an old connection can stay silent for seconds after a cut has healed.
-//! Addresses are ports alone, and a port belongs to the machine that last listened on it.
+//! Addresses are ports alone, and a port belongs to the machine that last listened on it. A *copy* of a machine listens on
+//! the same ports, and is reached only by those that are sent to copies.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io::Read,
     mem,
     time::Duration,
 };
 
 use super::{
-    Kernel, MachineId, Outcome, Timer,
+    Kernel, MachineId, Outcome, Stop, Timer,
     descriptors::{DescriptionId, Object},
 };
 
@@ -30,8 +31,10 @@ pub(super) type SocketId = usize;
 #[derive(Default)]
 pub(super) struct Network {
     sockets: Vec<Socket>,
-    /// The socket that last listened on each port.
-    listeners: BTreeMap<u16, SocketId>,
+    /// The socket that last listened on each port, by whether it is a copy's.
+    listeners: BTreeMap<(bool, u16), SocketId>,
+    copies: BTreeSet<MachineId>,
+    sent_to_copies: BTreeSet<MachineId>,
 }
 
 #[derive(Default)]
@@ -79,6 +82,31 @@ enum Segment {
 }
 
 impl Kernel {
+    /// Makes a machine that has not started yet a copy. Copies reach each other.
+    pub fn make_a_copy(&mut self, machine: MachineId) {
+        self.network.copies.insert(machine);
+        self.network.sent_to_copies.insert(machine);
+    }
+
+    /// Resets the connections that the machine has dialled. Its next ones go to a copy, where one listens on that port.
+    pub fn send_to_copies(&mut self, machine: MachineId) {
+        self.network.sent_to_copies.insert(machine);
+        for id in 0..self.network.sockets.len() {
+            let socket = &self.network.sockets[id];
+            let is_its = socket.machine == machine && socket.has_dialled && socket.state == State::Connected;
+            if let Some(peer) = socket.peer.filter(|_| is_its) {
+                self.transmit(peer, Segment::Reset);
+            }
+        }
+    }
+
+    /// Kills every copy. All reach the originals again.
+    pub fn remove_copies(&mut self) {
+        mem::take(&mut self.network.copies).into_iter().for_each(|copy| self.stop(copy, Stop::Kill));
+        self.network.sent_to_copies.clear();
+        self.network.listeners.retain(|(is_a_copys, _), _| !is_a_copys);
+    }
+
     pub(super) fn socket_of(&self, descriptor: i32) -> Result<SocketId, i32> {
         match self.descriptions[self.description_of(descriptor)?].object {
             Object::Socket(socket) => Ok(socket),
@@ -108,7 +136,8 @@ impl Kernel {
     }
 
     pub(super) fn bind(&mut self, id: SocketId, port: u16) -> Outcome {
-        if self.listener_on(port).is_some() {
+        let is_a_copy = self.network.copies.contains(&self.network.sockets[id].machine);
+        if self.network.listeners.get(&(is_a_copy, port)).is_some_and(|other| self.is_listening(*other)) {
             return Err(libc::EADDRINUSE);
         }
         if port != 0 {
@@ -121,7 +150,7 @@ impl Kernel {
         let socket = &mut self.network.sockets[id];
         if socket.state == State::New {
             socket.state = State::Listening(VecDeque::new());
-            self.network.listeners.insert(socket.port, id);
+            self.network.listeners.insert((self.network.copies.contains(&socket.machine), socket.port), id);
         }
         Ok(0)
     }
@@ -134,7 +163,7 @@ impl Kernel {
 
     /// Begins to connect. It fails with `EAGAIN` until that has ended.
     pub(super) fn connect(&mut self, id: SocketId, port: u16) -> Outcome {
-        let callee = self.network.listeners.get(&port).map(|it| self.network.sockets[*it].machine);
+        let callee = self.listener_for(id, port).map(|it| self.network.sockets[it].machine);
         let socket = &mut self.network.sockets[id];
         let rejects = |to| self.rejecting.contains(&to) && self.cuts.contains(&(socket.machine, to));
         let is_rejected = callee.is_some_and(rejects);
@@ -270,7 +299,7 @@ impl Kernel {
 
     fn gets_through(&self, id: SocketId, is_syn: bool) -> bool {
         let socket = &self.network.sockets[id];
-        let target = socket.peer.or(self.network.listeners.get(&socket.remote_port).copied());
+        let target = socket.peer.or_else(|| self.listener_for(id, socket.remote_port));
         let (from, to) =
             (socket.machine, target.map_or(socket.machine, |it| self.network.sockets[it].machine));
         let is_cut = self.cuts.contains(&(from, to)) || (is_syn && self.cuts.contains(&(to, from)));
@@ -303,9 +332,9 @@ impl Kernel {
 
     fn answer_syn(&mut self, caller: SocketId) {
         let Socket { machine, port: remote_port, remote_port: port, .. } = self.network.sockets[caller];
-        let machine =
-            self.network.listeners.get(&port).map_or(machine, |it| self.network.sockets[*it].machine);
-        let listener = self.listener_on(port);
+        let listener = self.listener_for(caller, port);
+        let machine = listener.map_or(machine, |it| self.network.sockets[it].machine);
+        let listener = listener.filter(|it| self.is_listening(*it));
         let state = if listener.is_some() { State::Connected } else { State::Closed };
         let callee =
             self.add_socket(Socket { machine, state, remote_port, peer: Some(caller), ..Socket::default() });
@@ -336,9 +365,15 @@ impl Kernel {
         WINDOW_BYTES.saturating_sub(socket.bytes_in_flight + unread)
     }
 
-    fn listener_on(&self, port: u16) -> Option<SocketId> {
-        let is_open = |id: &SocketId| matches!(self.network.sockets[*id].state, State::Listening(_));
-        self.network.listeners.get(&port).copied().filter(is_open)
+    /// The socket that `caller` would reach at `port`. It may have been closed.
+    fn listener_for(&self, caller: SocketId, port: u16) -> Option<SocketId> {
+        let Network { sockets, listeners, sent_to_copies, .. } = &self.network;
+        let is_sent = sent_to_copies.contains(&sockets[caller].machine);
+        listeners.get(&(is_sent, port)).or(listeners.get(&(false, port))).copied()
+    }
+
+    fn is_listening(&self, id: SocketId) -> bool {
+        matches!(self.network.sockets[id].state, State::Listening(_))
     }
 
     fn add_socket(&mut self, socket: Socket) -> SocketId {

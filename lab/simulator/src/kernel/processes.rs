@@ -2,8 +2,10 @@
 
 use std::{collections::BTreeMap, ffi::c_int, mem, ptr, time::Duration};
 
+use rand::RngExt;
+
 use super::{
-    Kernel, MachineId,
+    Kernel, MachineId, Random,
     arguments::zeroed,
     descriptors::{DescriptionId, Object},
     disk::{InodeId, ROOT},
@@ -25,6 +27,7 @@ pub(super) struct Process {
     /// If it is paused: the threads that would have run meanwhile.
     pub held_by_a_pause: Option<Vec<ThreadId>>,
     pub on_sigterm: Option<SignalHandler>,
+    has_had_sigterm: bool,
     unfinished_line: Vec<u8>,
     ending: Option<Ending>,
 }
@@ -36,6 +39,13 @@ pub enum Stop {
     Kill,
     /// It falls silent, and any part of its unsynced writes is lost.
     PowerCut,
+}
+
+impl Stop {
+    /// Either.
+    pub fn any(random: &mut Random) -> Self {
+        if random.random() { Self::Kill } else { Self::PowerCut }
+    }
 }
 
 /// How a process ended.
@@ -52,15 +62,21 @@ pub enum Ending {
 /// A thread that is in [`wait_for_line`].
 pub(super) struct Listener {
     thread: ThreadId,
-    phrase: &'static str,
-    speaker: Option<MachineId>,
+    phrases: Vec<&'static str>,
+    speaker: Option<(MachineId, &'static str)>,
 }
 
-/// Waits until some process logs a line that holds `phrase`, and returns its machine.
+/// Waits until some process logs a line that holds `phrase`, and returns its machine. A change to a folder counts as a line,
+/// such as `names FOLDER/FILE` or `removes FOLDER/FILE`.
 pub fn wait_for_line(phrase: &'static str, limit: Duration) -> Option<MachineId> {
+    wait_for_any_line(vec![phrase], limit).map(|(machine, _)| machine)
+}
+
+/// The same for any of `phrases`. It also returns the one that it found.
+pub fn wait_for_any_line(phrases: Vec<&'static str>, limit: Duration) -> Option<(MachineId, &'static str)> {
     let deadline = {
         let mut kernel = kernel();
-        kernel.listening_for = Some(Listener { thread: kernel.current_thread(), phrase, speaker: None });
+        kernel.listening_for = Some(Listener { thread: kernel.current_thread(), phrases, speaker: None });
         kernel.now + limit
     };
     threads::wait(Some(deadline));
@@ -80,6 +96,7 @@ impl Kernel {
             statics: self.statics.initial(),
             held_by_a_pause: None,
             on_sigterm: None,
+            has_had_sigterm: false,
             unfinished_line: Vec::new(),
             ending: None,
         });
@@ -98,6 +115,11 @@ impl Kernel {
     /// Whether the machine has a process that has not ended, though it may be paused.
     pub fn is_running(&self, machine: MachineId) -> bool {
         self.live_process(machine).is_some()
+    }
+
+    /// Whether its process has had SIGTERM, and is still finishing its work.
+    pub fn is_terminating(&self, machine: MachineId) -> bool {
+        self.live_process(machine).is_some_and(|process| self.processes[process].has_had_sigterm)
     }
 
     /// How the machine's latest process ended, if it has.
@@ -121,6 +143,7 @@ impl Kernel {
     /// Sends SIGTERM to the machine's process.
     pub fn terminate(&mut self, machine: MachineId) {
         let Some(process) = self.live_process(machine) else { return };
+        self.processes[process].has_had_sigterm = true;
         match self.processes[process].on_sigterm {
             Some(handler) => {
                 self.spawn_thread(process, move || handler(libc::SIGTERM, &mut zeroed(), ptr::null_mut()));
@@ -164,10 +187,22 @@ impl Kernel {
         if self.prints_log {
             print(&format!("{:9.4}  {:<16} {line}\n", self.now.as_secs_f64(), self.machines[machine].name));
         }
-        if let Some(listener) =
-            self.listening_for.as_mut().filter(|it| it.speaker.is_none() && line.contains(it.phrase))
+        self.tell_listener(machine, line);
+    }
+
+    /// Tells [`wait_for_line`] what the current process has done to the file at `path`.
+    pub(super) fn tell_of_file(&mut self, verb: &str, path: &str) {
+        if self.listening_for.is_some() {
+            let from = path.rmatch_indices('/').nth(1).map_or(0, |(at, _)| at + 1);
+            self.tell_listener(self.current_machine(), &format!("{verb} {}", &path[from..]));
+        }
+    }
+
+    fn tell_listener(&mut self, machine: MachineId, line: &str) {
+        if let Some(listener) = self.listening_for.as_mut().filter(|it| it.speaker.is_none())
+            && let Some(phrase) = listener.phrases.iter().find(|phrase| line.contains(**phrase))
         {
-            listener.speaker = Some(machine);
+            listener.speaker = Some((machine, phrase));
             let thread = listener.thread;
             self.wake(thread);
         }

@@ -23,6 +23,7 @@ const STACK_BYTES: usize = 4 << 20;
 
 /// One time in so many, a thread that is ready has to wait for a core.
 const LATE_WAKES: u32 = 32;
+const LATE_WAKES_IF_STARVED: u32 = 3;
 
 pub(super) type ThreadId = usize;
 
@@ -220,11 +221,15 @@ impl Kernel {
             if has_ended {
                 continue;
             }
+            let (odds, longest) = match self.machines[self.processes[process].machine].starved_for {
+                Some(longest) => (LATE_WAKES_IF_STARVED, longest),
+                None => (LATE_WAKES, self.slowest_wake),
+            };
             if let Some(held) = &mut self.processes[process].held_by_a_pause {
                 held.push(id);
                 self.scheduler.threads[id].is_waiting = true;
-            } else if self.random.random_ratio(1, LATE_WAKES) {
-                let later = self.now + self.delay(self.slowest_wake);
+            } else if self.random.random_ratio(1, odds) {
+                let later = self.now + self.delay(longest);
                 let timer = self.set_timer(later, Timer::Wake(id));
                 let thread = &mut self.scheduler.threads[id];
                 (thread.is_waiting, thread.timer) = (true, Some(timer));

@@ -162,13 +162,26 @@ shortcuts! {
     clock_gettime(clock, time) => SYS_clock_gettime;
     getrandom(buffer, length, flags) => SYS_getrandom;
 
+    accept4(descriptor, address, length, flags) => SYS_accept4;
     close(descriptor) => SYS_close;
+    connect(descriptor, address, length) => SYS_connect;
+    epoll_ctl(descriptor, operation, watched, event) => SYS_epoll_ctl;
     epoll_wait(descriptor, events, capacity, timeout) => SYS_epoll_wait;
+    fcntl(descriptor, command, value) => SYS_fcntl;
+    fdatasync(descriptor) => SYS_fdatasync;
+    fsync(descriptor) => SYS_fsync;
+    getpeername(descriptor, address, length) => SYS_getpeername;
+    getsockname(descriptor, address, length) => SYS_getsockname;
+    getsockopt(descriptor, level, option, value, length) => SYS_getsockopt;
     open64(path, flags, mode) => SYS_open;
+    pread64(descriptor, buffer, length, offset) => SYS_pread64;
+    pwrite64(descriptor, buffer, length, offset) => SYS_pwrite64;
     read(descriptor, buffer, length) => SYS_read;
     recv(descriptor, buffer, length, flags) => SYS_recvfrom;
     send(descriptor, buffer, length, flags) => SYS_sendto;
     sendmsg(descriptor, message, flags) => SYS_sendmsg;
+    setsockopt(descriptor, level, option, value, length) => SYS_setsockopt;
+    socket(family, kind, protocol) => SYS_socket;
     statx(folder, path, flags, mask, status) => SYS_statx;
     write(descriptor, buffer, length) => SYS_write;
     writev(descriptor, slices, count) => SYS_writev;

@@ -1,0 +1,39 @@
+//! The rounds that each scenario draws from. One that is listed twice is drawn twice as often.
+
+use deployment::Core;
+
+use crate::{
+    Scenario,
+    faults::Round::{self, *},
+};
+
+#[rustfmt::skip]
+const DEPLOYMENT: &[Round] = &[
+    Random, Random, Random, Random, Random, Random, Random, Random, Random, Random, Random, Random,
+    Storm, Storm, RestoresInTurn, LongChain,
+    MovingCut, InterruptedColdStart, LastGoodCopy, UnsyncedWrites, DroppedWrites, StalledRelease, IssuerPowerCuts,
+    LostSite, LostSite, RestoredSite, LedgerDown, FatalPowerCut, SickAtARestart, ReplacedMachine, UnendorsedChip, Twin,
+    ForgetfulKeepers, KeepersDown, LostLog,
+    LostMajority, AbandonedDisk, ReplacedTriple, CopiedTriple, ForgetfulEveryone,
+];
+
+#[rustfmt::skip]
+const STORM: &[Round] = &[
+    Storm, Storm, Storm, Storm, Storm, Storm, Storm, Storm, RestoresInTurn, RestoresInTurn, RestoresInTurn,
+    ForgetfulKeepers, ForgetfulKeepers, UnsyncedWrites, DroppedWrites, LastGoodCopy, Twin, LostMajority,
+];
+
+/// Two of Raft's rounds in three are random besides.
+#[rustfmt::skip]
+const RAFT: &[Round] = &[
+    Random, MovingCut, InterruptedColdStart, LastGoodCopy, UnsyncedWrites, DroppedWrites, LostMajority, AbandonedDisk,
+    StalledRelease, IssuerPowerCuts, LongChain,
+];
+
+pub fn of(scenario: Scenario, core: Core) -> &'static [Round] {
+    match (core, scenario) {
+        (Core::Raft, _) => RAFT,
+        (Core::Segments, Scenario::Storm) => STORM,
+        (Core::Segments, _) => DEPLOYMENT,
+    }
+}
