@@ -38,9 +38,9 @@ pub fn judge(
     findings: &mut Findings,
 ) -> Vec<Fate> {
     let mut fates: Vec<Fate> =
-        evidence.uploads.iter().map(|upload| known_to_sender(evidence, upload)).collect();
+        evidence.uploads.iter().map(|upload| known_to_sender(evidence, losses, upload)).collect();
     for release in released.iter().filter(|release| is_serial(release.job)) {
-        read_serials(evidence, release, &mut fates, findings);
+        read_serials(evidence, losses, release, &mut fates, findings);
     }
     // A group that has lost its key closes that key's later slots as unused, and its next key may be offered only a slot
     // later. The slot between is not collected, so nothing that was sealed for it may be in any total.
@@ -86,17 +86,23 @@ pub fn judge(
     fates
 }
 
-fn known_to_sender(evidence: &Evidence, upload: &Upload) -> Fate {
+fn known_to_sender(evidence: &Evidence, losses: &Losses, upload: &Upload) -> Fate {
     match (upload.saved, upload.may_have_arrived) {
         _ if tied_with(evidence, upload).is_some() => Fate::Open,
-        _ if barred_by(evidence, upload).is_some() => Fate::Dropped,
+        _ if barred_by(evidence, losses, upload).is_some() => Fate::Dropped,
         (true, _) => Fate::Counts,
         (false, true) => Fate::Open,
         (false, false) => Fate::Dropped,
     }
 }
 
-fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], findings: &mut Findings) {
+fn read_serials(
+    evidence: &Evidence,
+    losses: &Losses,
+    release: &Released,
+    fates: &mut [Fate],
+    findings: &mut Findings,
+) {
     let mut listed: Vec<(u64, i64, bool)> = (release.numbers.rows.iter())
         .map(|(serial, values)| (*serial, values.first().copied().unwrap_or(0), false))
         .collect();
@@ -116,7 +122,9 @@ fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], fin
         });
         let rival_counts = tied_with(evidence, upload)
             .map(|rival| listed.binary_search_by_key(&rival.serial, |(serial, ..)| *serial).is_ok());
-        if upload.saved && (rival_counts.is_some() || first_use_at_its_shard(evidence, upload).is_none()) {
+        let barred = barred_by(evidence, losses, upload);
+        let is_a_repeat = barred.is_some() && first_use_at_its_shard(evidence, upload).is_some();
+        if upload.saved && (rival_counts.is_some() || !is_a_repeat) {
             let holds = times > 0 || rival_counts == Some(true);
             findings.case_during(span, Check::AcknowledgedCounted, holds, || {
                 format!(
@@ -128,7 +136,7 @@ fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], fin
         findings.case_during(span, Check::NeverCountedTwice, times <= 1, || {
             format!("upload {serial}, sent {} times, is counted {times} times in {release}", upload.attempts)
         });
-        if let Some(token) = barred_by(evidence, upload) {
+        if let Some(token) = barred {
             let holds = times == 0 || rival_counts == Some(false);
             findings.case_during(span, Check::BadTokensRefused, holds, || {
                 format!("upload {serial} is in {release}, though its token was {token:?}")

@@ -58,7 +58,7 @@ pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judg
     draws::judge(&evidence, &mut findings);
     spending::judge(&evidence, &released, &fates, &losses, &mut findings);
     phones::judge(&evidence, &ledger, &mut findings);
-    tokens::judge(&evidence, &mut findings);
+    tokens::judge(&evidence, &losses, &mut findings);
 
     if evidence.ended && evidence.clock.is_empty() {
         findings.gap("the history does not record the protocol clock".into());

@@ -38,10 +38,10 @@ pub struct Loss {
 pub struct Close<'a> {
     pub public: &'a str,
     pub slots: Slots,
+    pub closing: &'a str,
+    pub group: Option<u32>,
     /// Its place in the ledger.
     index: usize,
-    closing: &'a str,
-    group: Option<u32>,
     /// When a client first saw a checkpoint that holds it. It was logged no later.
     seen_ms: u64,
     /// The same for its key's entry.

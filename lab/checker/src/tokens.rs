@@ -1,17 +1,18 @@
 //! Anonymous tokens: one for each account and day, and no upload counted without one of its own.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use crate::{
     evidence::{Evidence, Upload},
     findings::{Check, Findings, Span},
-    history::{BadToken, Entry, Logged, SLOTS_PER_DAY},
+    history::{BadToken, SLOTS_PER_DAY},
+    losses::Losses,
 };
 
-pub fn judge(evidence: &Evidence, findings: &mut Findings) {
+pub fn judge(evidence: &Evidence, losses: &Losses, findings: &mut Findings) {
     for upload in evidence.uploads.iter().filter(|upload| upload.attempts > 0) {
         let (serial, span) = (upload.serial, Span(upload.at_ms, upload.done_ms));
-        if let Some(token) = barred_by(evidence, upload) {
+        if let Some(token) = barred_by(evidence, losses, upload) {
             let holds = !upload.saved || first_use_at_its_shard(evidence, upload).is_some();
             findings.case_during(span, Check::BadTokensRefused, holds, || {
                 format!("upload {serial} was saved, though its token was {token:?}")
@@ -40,8 +41,8 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
 }
 
 /// Why `upload` must not count, if it must not.
-pub fn barred_by(evidence: &Evidence, upload: &Upload) -> Option<BadToken> {
-    let forgotten = |first: usize| is_forgotten(evidence, &evidence.uploads[first], upload);
+pub fn barred_by(evidence: &Evidence, losses: &Losses, upload: &Upload) -> Option<BadToken> {
+    let forgotten = |first: usize| is_forgotten(evidence, losses, &evidence.uploads[first], upload);
     upload.bad_token.filter(|token| !(*token == BadToken::Spent && upload.spent_by.is_some_and(forgotten)))
 }
 
@@ -70,21 +71,46 @@ fn place(evidence: &Evidence, upload: &Upload) -> (Option<u32>, u32) {
 }
 
 /// A token is good with one group on one day. That group forgets it only by losing most of its disks between the two uses.
-/// A shard forgets it only with a slot, from the first use to before the second, that it has logged as lost.
-fn is_forgotten(evidence: &Evidence, first: &Upload, second: &Upload) -> bool {
-    if first_use_at_its_shard(evidence, second).is_some() {
-        let lost_it = |entry: &Entry| {
-            matches!(&entry.logged, Logged::Close { public, slots, closing } if closing == "lost"
-                && *public == evidence.keys[&first.key].public
-                && (first.slot..second.slot).any(|slot| slots.contains(slot)))
-        };
-        let lost_disks =
-            |(group, at_ms): &(u32, u64)| evidence.shards.contains(group) && first.at_ms <= *at_ms;
-        return evidence.groups_lost.iter().any(lost_disks) && evidence.entries.iter().any(lost_it);
-    }
+/// A shard forgets it only if lost disks took the slot of its first use, and the second was counted without that slot.
+fn is_forgotten(evidence: &Evidence, losses: &Losses, first: &Upload, second: &Upload) -> bool {
     let place = |upload| place(evidence, upload);
-    let forgot = |(group, at_ms): &(u32, u64)| {
-        place(first).0 == Some(*group) && (first.at_ms..=second.done_ms).contains(at_ms)
+    let (group, _) = place(first);
+    if first_use_at_its_shard(evidence, second).is_some() {
+        return losses.of_slot(group, first.slot, u64::MAX).is_some()
+            && is_counted_without(evidence, losses, first, second);
+    }
+    place(first) == place(second) && losses.between(group, first.at_ms, second.done_ms).is_some()
+}
+
+/// Whether `second`'s slot was counted from a checkpoint that lacks `first`'s.
+///
+/// A count begins from its shard's latest slot of that day which the ledger then shows as counted and not lost. So a loss
+/// that is logged after that count, or that spares a later checkpoint, frees no token.
+fn is_counted_without(evidence: &Evidence, losses: &Losses, first: &Upload, second: &Upload) -> bool {
+    let key = |upload: &Upload| &*evidence.keys[&upload.key].public;
+    let is_sealed_for = |slot, public| {
+        evidence.by_slot.get(&slot).into_iter().flatten().any(|it| key(&evidence.uploads[*it]) == public)
     };
-    place(first) == place(second) && evidence.groups_lost.iter().any(forgot)
+    // By slot and key: whether that checkpoint has the token.
+    let (mut checkpoints, mut is_lost) = (BTreeMap::new(), false);
+    for close in losses.closes().iter().filter(|close| close.group == place(evidence, first).0) {
+        for slot in (first.slot..=second.slot).filter(|slot| close.slots.contains(*slot)) {
+            let is_first = (slot, close.public) == (first.slot, key(first));
+            if close.closing == "lost" {
+                checkpoints.remove(&(slot, close.public));
+                is_lost |= is_first;
+            // A key that replaces another closes the slots before its offer with no checkpoint.
+            } else if close.closing == "frozen"
+                && (close.public == key(first) || is_sealed_for(slot, close.public))
+            {
+                let previous = checkpoints.range(..(slot, "")).next_back();
+                let has_it = is_first || previous.is_some_and(|(_, has_it)| *has_it);
+                if (slot, close.public) == (second.slot, key(second)) {
+                    return is_lost && !has_it;
+                }
+                checkpoints.insert((slot, close.public), has_it);
+            }
+        }
+    }
+    false
 }
