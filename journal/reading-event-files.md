@@ -32,6 +32,19 @@ A release builds `tally` apart from `tally-lab`, so none of this is in the produ
   A trial has the file, so it shows the whole name, which can be looked up there, and says how a real release would spell it.
 - **`Ann` and `ann`** stay two phones, since identifiers in base 64 differ by case.
 
+## Rows that were counted twice, and commas
+
+A compacted Delta table, and a folder with a link `latest`, each gave 22 where 11 was right. `5,000` between semicolons was read as five thousand.
+
+| Case | Chosen | Not chosen |
+|---|---|---|
+| A table with a log | It is refused, also from above, or through a partition or a link | Replaying Delta's JSON commits. That is right only until the table has checkpoints, deletion vectors or renamed columns, and each other format needs a reader of its own. One line of SQL exports any of them |
+| Links | A file is its device and inode. Of its paths, the one with most partitions is kept, and two that disagree are refused | Not following links, which would drop the files of a folder that is made of them |
+| Copies | Equal bytes, or one name in two forms, are refused if both have rows and no partition tells them apart | Skipping one, since two equal shards may both be meant. Comparing events, since files that differ only in unread columns would match |
+| `5,000`, `5.250` | Both readings are made. The one that is usual with that delimiter is taken only if the other is no value of the column | Trusting the delimiter alone: some spreadsheets write decimal commas in quoted cells between commas. Learning from other rows, as for dates: `934` beside `5,000` proves nothing |
+
+The old rule took any groups of three for thousands, so it also read `1234,000` as 1,234,000 and `,500` as 500. One guess is left: `"5,250"` between commas, in a column of integers, is 5,250.
+
 ## Time and memory
 
 An event is 16 bytes: a 64-bit hash of its phone, its hour and its number. Each column that the job reads adds 4, as a place in a list of that column's values. A table of the phones' names would have been the largest thing in memory,

@@ -135,7 +135,9 @@ fn simulate(job: Job, hours: Option<u32>, schema: &Schema, fleet: &Fleet, effort
     fleet.check()?;
     let job = TrialJob::new(job, hours)?;
     let (uploads, source) = simulated::upload(&job, schema, fleet, effort);
-    Report::new(&job, uploads, source)
+    let mut report = Report::new(&job, uploads, source)?;
+    report.notes.extend(simulated::notes(&job, schema, &report));
+    Ok(report)
 }
 
 fn next_midnight() -> Slot {

@@ -5,16 +5,16 @@
 
 use std::{thread, time::Instant};
 
-use phone::{MAX_WARNINGS, Meter};
+use phone::{Action, MAX_WARNINGS, Meter};
 use privacy::METER_DAYS;
 use protocol::{Day, Slot, Slots};
-use query::{Crowd, Fleet, Schema};
-use question::CHECK_INS;
+use query::{Crowd, DrawnRow, Fleet, Schema};
+use question::{CHECK_INS, Row, Value};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use super::{
     phones::{TrialJob, Uploads},
-    report::Source,
+    report::{Kind, Report, Source},
 };
 
 /// Bounds the memory of a trial, and the time that counting takes after the deadline.
@@ -23,6 +23,14 @@ const MAX_RECORDS_BYTES: usize = 32 << 20;
 const MAX_COHORTS: usize = 1 << 20;
 /// A column with more values than this is simulated with its first so many.
 const MAX_VALUES: u64 = 1_000_000;
+
+/// A schema guesses only at the action that a warning ends with. This is the chance that its user also took another that
+/// the column `action` does not show, for each such pair.
+const ALSO_TOOK: [(Action, Action, f64); 3] = [
+    (Action::Reported, Action::Blocked, 0.5),
+    (Action::Trusted, Action::Blocked, 0.1),
+    (Action::Trusted, Action::Reported, 0.1),
+];
 
 /// How much of the machine a simulation may use.
 #[derive(Clone, Copy)]
@@ -37,6 +45,14 @@ struct Simulation<'a> {
     release: Slots,
     /// Of phones that have rows in the job's table on any one day.
     share: f64,
+    /// Those of the built-in columns such as `was_blocked` that the job reads.
+    evers: Vec<(&'static str, Action)>,
+}
+
+/// A row, and which of those columns are 1 although its `action` is another.
+struct Acted<'a> {
+    row: &'a DrawnRow<'a>,
+    also: Vec<&'static str>,
 }
 
 /// Simulates the whole fleet, or as much of it as `effort` allows.
@@ -49,7 +65,8 @@ pub fn upload(job: &TrialJob, schema: &Schema, fleet: &Fleet, effort: Effort) ->
         schema.columns(&job.question.from).filter(|it| read.contains(&*it.name)).map(|it| it.values.size());
     let values = sizes.fold(MAX_WARNINGS as u64 + 1, u64::max).min(MAX_VALUES);
     let (share, _) = fleet.rows_of(schema, &job.question.from);
-    let simulation = &Simulation { job, crowd: Crowd::with_commonest(values, schema, fleet), release, share };
+    let (crowd, evers) = (Crowd::with_commonest(values, schema, fleet), evers(job, schema));
+    let simulation = &Simulation { job, crowd, release, share, evers };
 
     let threads = effort.threads as u64;
     let parts: Vec<_> = thread::scope(|scope| {
@@ -64,6 +81,38 @@ pub fn upload(job: &TrialJob, schema: &Schema, fleet: &Fleet, effort: Effort) ->
     let uploads =
         parts.into_iter().map(|(uploads, _)| uploads).fold(Uploads::none(job, release), Uploads::merge);
     (uploads, Source::Simulated { fleet: fleet.phones, phones: simulated })
+}
+
+/// Says what the simulation made up beyond the schema's guesses, and which counts it has not tested.
+pub fn notes(job: &TrialJob, schema: &Schema, report: &Report) -> Vec<String> {
+    let mut notes = Vec::new();
+    if !evers(job, schema).is_empty() {
+        let guess = |(last, other, chance): (Action, Action, f64)| {
+            format!("{:.0}% of those who {} had also {}", 100.0 * chance, last.name(), other.name())
+        };
+        let guesses = ALSO_TOOK.map(guess).join(", ");
+        notes.push(format!(
+            "The schema guesses at one action for each warning. Of the simulated users, {guesses}."
+        ));
+    }
+    let is_zero = |at: usize| report.rows.iter().all(|row| row.numbers[at].truth.is_none_or(|it| it == 0.0));
+    let columns = report.columns.iter().enumerate();
+    let untested =
+        columns.filter(|(at, it)| it.kind != Kind::Measure && !report.rows.is_empty() && is_zero(*at));
+    notes.extend(untested.map(|(_, column)| {
+        format!(
+            "The truth of {} is 0 in every row, so this trial does not test it. The schema's guesses may rule it out, or make \
+             it too rare. Try the job on your own events, with --events.",
+            column.name
+        )
+    }));
+    notes
+}
+
+fn evers(job: &TrialJob, schema: &Schema) -> Vec<(&'static str, Action)> {
+    let read = job.question.columns(&job.job);
+    let is_built_in = |name| schema.columns(&job.question.from).any(|it| it.name == name && it.is_built_in());
+    Action::EVER.into_iter().filter(|(name, _)| read.contains(name) && is_built_in(*name)).collect()
 }
 
 impl Simulation<'_> {
@@ -89,7 +138,7 @@ impl Simulation<'_> {
 
     /// One phone, from the job's first day to the end of the release. Returns whether it had rows for the release.
     fn live(&self, dice: &mut SmallRng, uploads: &mut Uploads) -> bool {
-        let Self { job, crowd, release, share } = self;
+        let Self { job, crowd, release, share, .. } = self;
         // Each phone has a lasting chance of its own, whose mean is `share`. For rare events, a tenth of the phones then
         // have a third of them. An even fleet would flatter the meter.
         let chance = 1.0 - dice.random::<f64>().powf(share / (1.0 - share));
@@ -112,9 +161,33 @@ impl Simulation<'_> {
             if table == CHECK_INS {
                 uploads.add(job, &mut meter, slot, crowd.phone(dice).rows(CHECK_INS));
             } else {
-                uploads.add(job, &mut meter, slot, &crowd.events(&phone, table, dice));
+                let rows = crowd.events(&phone, table, dice);
+                uploads.add(
+                    job,
+                    &mut meter,
+                    slot,
+                    &Vec::from_iter(rows.iter().map(|row| self.act(row, dice))),
+                );
             }
         }
         true
+    }
+
+    fn act<'a>(&self, row: &'a DrawnRow<'a>, dice: &mut SmallRng) -> Acted<'a> {
+        let ended_with =
+            |last: Action| matches!(row.get(Action::COLUMN), Some(Value::Name(it)) if it == last.name());
+        let mut also_took = |action: Action| {
+            let pair = ALSO_TOOK.iter().find(|(last, other, _)| *other == action && ended_with(*last));
+            pair.is_some_and(|(.., chance)| dice.random_bool(*chance))
+        };
+        let also =
+            self.evers.iter().filter(|(_, action)| also_took(*action)).map(|(name, _)| *name).collect();
+        Acted { row, also }
+    }
+}
+
+impl Row for &Acted<'_> {
+    fn get(&self, column: &str) -> Option<&Value> {
+        if self.also.contains(&column) { Some(&Value::Integer(1)) } else { self.row.get(column) }
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::Write,
+    os::unix::fs::symlink,
     process::{Output, Stdio},
 };
 
@@ -456,4 +457,173 @@ for name, phones in dict(bytes=ids, fixed=pa.array(ids, pa.binary(8)), doubles=d
     }
     site.fails("job try job.sql --events doubles", "has rounded them");
     refuses(&site, "phone,action\n1.23456789012346e+18,none\n", "has rounded");
+}
+
+const TAPS: &str = r#"table = [{ name = "taps", expect = { share = 0.5, each = 2.0 } }]
+column = [
+  { name = "screen", of = "taps", values = ["chat", "camera"] },
+  { name = "ms", of = "taps", from = 0, to = 2000000 },
+]"#;
+
+/// Its job sums `ms` by `screen`.
+fn site_of_taps(files: &[(&str, &str)]) -> Site {
+    let site = site_with(
+        "",
+        "screen, SUM(ms, contribution_bounds_per_group => (0, 9)) AS ms FROM taps GROUP BY screen",
+    );
+    fs::write(site.path("schema.toml"), TAPS).unwrap();
+    for (name, text) in files {
+        fs::create_dir_all(site.path(name).parent().unwrap()).unwrap();
+        fs::write(site.path(name), text).unwrap();
+    }
+    site
+}
+
+fn taps_in(site: &Site, events: &str) -> Value {
+    truth(&tried(site, &format!("{events} --schema schema.toml")))
+}
+
+fn refuses_taps(site: &Site, events: &str, advice: &str) {
+    site.fails(&format!("job try job.sql --schema schema.toml --events {events}"), advice);
+}
+
+const ANN: &str = "phone,screen,ms\nann,chat,5\n";
+const BOB: &str = "phone,screen,ms\nbob,chat,6\n";
+
+#[test]
+fn a_table_with_a_log_is_refused_from_above_and_from_within() {
+    for (marks, kind) in [
+        (&["_delta_log/00000000000000000000.json"][..], "a Delta table"),
+        (&[".hoodie/hoodie.properties"], "a Hudi table"),
+        (&["metadata/v1.metadata.json"], "an Iceberg table"),
+        (&["metadata/00001-5e4e.gz.metadata.json"], "an Iceberg table"),
+        (&["snapshot/snapshot-1", "manifest/manifest-0"], "a Paimon table"),
+        (&["_spark_metadata/0"], "the output of a Spark stream"),
+        (&["ducklake-0197.parquet"], "a DuckLake table"),
+        (&["delta_0000001_0000001_0000/000000_0"], "a transactional Hive table"),
+    ] {
+        let marks = Vec::from_iter(marks.iter().map(|mark| format!("lake/taps/{mark}")));
+        let data = [("lake/taps/data/a.csv", ANN), ("lake/taps/data/b.csv", BOB), ("linked/c.csv", "")];
+        let site = site_of_taps(&Vec::from_iter(marks.iter().map(|mark| (&**mark, "")).chain(data)));
+        symlink("../lake/taps/data", site.path("linked/taps")).unwrap();
+        for folder in ["lake", "lake/taps", "lake/taps/data", "linked"] {
+            refuses_taps(&site, folder, &format!("lake/taps is {kind}"));
+        }
+        assert_eq!(taps_in(&site, "lake/taps/data/a.csv"), json!({ "chat": [5] }));
+    }
+    let site = site_of_taps(&[("taps/metadata/a.csv", ANN), ("taps/delta_2030_01/b.csv", BOB)]);
+    assert_eq!(taps_in(&site, "taps"), json!({ "chat": [11] }));
+}
+
+#[test]
+fn a_file_that_links_lead_to_is_read_once() {
+    let site = site_of_taps(&[
+        ("taps/22/a.csv", ANN),
+        ("taps/23/a.csv", BOB),
+        ("far.csv", "phone,screen,ms\ncat,camera,7"),
+    ]);
+    symlink("23", site.path("taps/latest")).unwrap();
+    symlink("22/a.csv", site.path("taps/0-first.csv")).unwrap();
+    symlink("../far.csv", site.path("taps/far.csv")).unwrap();
+    fs::hard_link(site.path("far.csv"), site.path("taps/near.csv")).unwrap();
+    let report = tried(&site, "taps --schema schema.toml");
+    assert_eq!(truth(&report), json!({ "chat": [11], "camera": [7] }));
+    assert!(report["notes"].to_string().contains("3 link(s) were skipped"), "{report}");
+    symlink("..", site.path("taps/22/up")).unwrap();
+    refuses_taps(&site, "taps", "loop");
+
+    // Only one of the paths says which screen it is.
+    let site = site_of_taps(&[("taps/screen=chat/a.csv", "phone,ms\nann,5\n")]);
+    symlink("screen=chat", site.path("taps/latest")).unwrap();
+    symlink("screen=chat", site.path("taps/top")).unwrap();
+    assert_eq!(taps_in(&site, "taps"), json!({ "chat": [5] }));
+    symlink("screen=chat", site.path("taps/screen=camera")).unwrap();
+    refuses_taps(&site, "taps", "screen=camera/a.csv and screen=chat/a.csv are one file");
+}
+
+#[test]
+fn a_copy_of_a_file_is_refused_unless_it_has_no_rows_or_another_partition() {
+    let edited = "phone,screen,ms\nann,chat,5\nbob,chat,6\n";
+    for (name, text) in [("b(1).csv", ANN), ("latest/a.csv", ANN), ("a.csv~", edited), ("a.tsv.bak", edited)]
+    {
+        let site = site_of_taps(&[("taps/a.csv", ANN), (&format!("taps/{name}"), text)]);
+        refuses_taps(&site, "taps", &format!("in {name}: it seems to be a copy of a.csv"));
+    }
+    let site = site_of_taps(&[
+        ("taps/screen=chat/a.csv", "phone,ms\nann,5\n"),
+        ("taps/screen=camera/a.csv", "phone,ms\nann,5\n"),
+        ("taps/screen=chat/a.csv.1", "phone,ms\nbob,6\n"),
+        ("taps/screen=chat/none.1.csv", "phone,ms\n"),
+        ("taps/screen=chat/none.2.csv", "phone,ms\n"),
+    ]);
+    assert_eq!(taps_in(&site, "taps"), json!({ "chat": [11], "camera": [5] }));
+}
+
+#[test]
+fn a_number_is_read_only_if_its_point_or_comma_has_one_meaning() {
+    let with = |delimiter: &str, cell: &str| {
+        site_of_taps(&[(
+            "taps.csv",
+            &format!("phone;screen;ms\nann;chat;\"{cell}\"\n").replace(';', delimiter),
+        )])
+    };
+    for (delimiter, cell, option, value) in [
+        (",", "5,250", "", 5250),
+        (",", "1,234,567", "", 1_234_567),
+        (",", "12,34,567", "", 1_234_567),
+        (",", "5,000.00", "", 5000),
+        (",", "5,000", " --decimal-mark point", 5000),
+        (";", "5,000", " --decimal-mark comma", 5),
+        (";", "5.000", " --decimal-mark comma", 5000),
+        (";", "5,00", "", 5),
+        (";", "1234,000", "", 1234),
+        (";", "1 234,000", "", 1234),
+        (";", "1.234,000", "", 1234),
+        (";", "1.234.567", "", 1_234_567),
+        (";", "5’000", "", 5000),
+        ("\t", "5\u{202f}000", "", 5000),
+    ] {
+        let read = taps_in(&with(delimiter, cell), &format!("taps.csv{option}"));
+        assert_eq!(read, json!({ "chat": [value] }), "{cell}");
+    }
+    for (delimiter, cell, advice) in [
+        (";", "5,000", r#"in row 1: ms is "5,000": it could be 5000 or 5; "#),
+        (";", "5,250", "could be 5250 or 5.25"),
+        (";", "5.250", "could be 5.25 or 5250"),
+        (",", "5,000", "could be 5000 or 5;"),
+        (",", "5.000", "could be 5 or 5000"),
+        ("\t", "5,250", "could be 5250 or 5.25"),
+        ("|", "5,000", "could be 5000 or 5;"),
+        (";", ",500", "must be an integer"),
+        (";", "+0,500", "must be an integer"),
+        (";", "1 234,500", "must be an integer"),
+        (",", "1234,500", "must be an integer"),
+    ] {
+        refuses_taps(&with(delimiter, cell), "taps.csv", advice);
+    }
+    let site = site_of_taps(&[
+        ("taps/a.csv", "screen,ms\nchat,\"5,250\"\n"),
+        ("taps/b.csv", "screen;ms\nchat;5,250\n"),
+    ]);
+    refuses_taps(&site, "taps", "in b.csv: in row 1");
+}
+
+#[test]
+fn a_simulated_user_may_take_two_actions_and_a_count_that_none_reaches_is_named() {
+    let funnel =
+        "COUNTIF(was_reported = 1) AS reported, COUNTIF(was_blocked = 1 AND was_reported = 1) AS both_,
+        COUNTIF(was_blocked = 1 AND action = 'trusted') AS relented,
+        COUNTIF(was_reported = 1 AND action = 'blocked') AS outranked FROM warnings";
+    let report = site_with("", funnel).ok("job try job.sql --json --phones 1000000");
+    let report: Value = serde_json::from_str(&report).unwrap();
+    let counts: [u64; 4] = serde_json::from_value(truth(&report)[""].clone()).unwrap();
+    let [reported, both, relented, outranked] = counts;
+    // Hundreds of simulated warnings are expected in each, so none is 0 by chance once in a billion runs.
+    assert!(0 < both && both < reported && relented > 0 && outranked == 0, "{report}");
+    let notes = report["notes"].to_string();
+    assert!(notes.contains("50% of those who reported had also blocked"), "{notes}");
+    assert!(
+        notes.contains("The truth of outranked is 0") && notes.matches("The truth of").count() == 1,
+        "{notes}"
+    );
 }

@@ -11,6 +11,8 @@ use crate::output::period;
 #[derive(Default, Serialize)]
 pub struct Account {
     pub files: usize,
+    /// Further paths to those files.
+    pub links: u64,
     pub phones: u64,
     /// Of the job's table. The next three add up to this.
     pub rows: u64,
@@ -61,6 +63,7 @@ impl Account {
                 self.rows_without_events,
                 "more line(s) were skipped, for being empty, titles or repeated headings.".into(),
             ),
+            (self.links, "link(s) were skipped, for leading to files that were read anyway.".into()),
             (
                 self.not_domains,
                 "cell(s) held no domain that a phone would record, and were read as NULL.".into(),

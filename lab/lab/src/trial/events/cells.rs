@@ -13,7 +13,10 @@ use question::{Value, domain_name};
 use rayon::prelude::*;
 use unicode_normalization::UnicodeNormalization;
 
-use super::file::bare;
+use super::{
+    file::bare,
+    numbers::{self, Notation},
+};
 
 /// How databases, data frames and spreadsheets write NULL. A name that the schema lists, such as Namibia's `NA`, is not.
 const NULLS: &[&str] = &[
@@ -47,6 +50,7 @@ pub struct Cells<'a> {
     pub long_domains: HashMap<String, String>,
     /// The schema's names, by what each is with its case and its accents' form set aside.
     names: HashMap<String, Vec<&'a String>>,
+    notation: Notation,
     /// For each text, its place in `values`, and whether it counts in `not_domains`.
     remembered: HashMap<Box<[u8]>, (u32, bool)>,
     values: IndexSet<Option<Value>, RandomState>,
@@ -61,8 +65,15 @@ impl<'a> Cells<'a> {
         if let Values::Names(listed) = &column.values {
             listed.iter().for_each(|name| names.entry(folded(name)).or_default().push(name));
         }
-        let (long_domains, remembered, values, places) = Default::default();
-        Self { column, is_action, not_domains: 0, long_domains, names, remembered, values, places }
+        let (long_domains, notation, remembered, values, places) = Default::default();
+        Self { column, is_action, not_domains: 0, long_domains, names, notation, remembered, values, places }
+    }
+
+    /// Reads the next cells in this `notation`.
+    pub fn expect(&mut self, notation: Notation) {
+        if std::mem::replace(&mut self.notation, notation) != notation {
+            self.remembered.clear();
+        }
     }
 
     pub fn get(&self, event: u32) -> Option<&Value> {
@@ -124,17 +135,11 @@ impl<'a> Cells<'a> {
             Values::Domains => Ok(domain_name::registrable(text).map(Value::Name)),
             Values::Names(_) => bail!("{name} is {text:.80?}, which the schema does not list"),
             Values::Range { from, to } => {
-                let is_allowed = |it: &i64| (from..=to).contains(it);
-                let integer = integer(text).filter(is_allowed);
-                let integer = integer.with_context(|| {
-                    format!("{name} is {text:.80?}, and must be an integer from {from} to {to}")
-                })?;
-                let thousands = text.strip_suffix(".000").and_then(|_| integer.checked_mul(1000));
-                if let Some(other) =
-                    thousands.filter(|it| is_allowed(it) && (1000..1_000_000).contains(&it.abs()))
-                {
-                    bail!("{name} is {text:?}, which could be {integer} or {other}; write it with no point");
-                }
+                let cell = || format!("{name} is {text:.80?}");
+                let integer =
+                    self.notation.integer(text, |it| (from..=to).contains(&it)).with_context(cell)?;
+                let integer = integer
+                    .with_context(|| format!("{}, and must be an integer from {from} to {to}", cell()))?;
                 Ok(Some(Value::Integer(integer)))
             }
         }
@@ -173,24 +178,7 @@ fn folded(name: &str) -> String {
     name.nfc().collect::<String>().to_lowercase()
 }
 
-fn integer(text: &str) -> Option<i64> {
-    if let Ok(integer) = text.parse() {
-        return Some(integer);
-    }
-    if let Ok(truth) = text.to_lowercase().parse::<bool>() {
-        return Some(truth.into());
-    }
-    // A spreadsheet may group the digits in threes.
-    let groups: Vec<_> = text.split([',', '\'', ' ', '\u{a0}', '\u{202f}']).collect();
-    if groups.len() > 1 && groups[1..].iter().all(|it| it.len() == 3) {
-        return groups.concat().parse().ok().filter(|_| !groups[0].trim_start_matches('-').starts_with('0'));
-    }
-    // A data frame writes integers as 3.0 if their column has any gaps.
-    let number = text.replace(',', ".").parse::<f64>().ok()?;
-    (number.fract() == 0.0 && number.abs() < 2f64.powi(53)).then_some(number as i64)
-}
-
 /// Whether some column of integers would take `cell`.
 pub fn may_be_an_integer(cell: &[u8]) -> bool {
-    str::from_utf8(cell).map(bare).is_ok_and(|text| NULLS.contains(&text) || integer(text).is_some())
+    str::from_utf8(cell).map(bare).is_ok_and(|text| NULLS.contains(&text) || numbers::may_be_an_integer(text))
 }

@@ -115,6 +115,10 @@ impl Table for Delimited {
         row.into_iter().flatten().map(|cell| String::from_utf8_lossy(cell).into()).collect()
     }
 
+    fn delimiter(&self) -> Option<u8> {
+        Some(self.rows.delimiter)
+    }
+
     fn read(
         mut self: Box<Self>,
         places: &[usize],

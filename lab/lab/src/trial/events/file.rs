@@ -1,18 +1,17 @@
-//! From a path to tables of text. The path may be a file, a pipe or a folder of shards, and each is opened only once.
+//! From a file to a table of text. It may be a pipe, so it is opened only once.
 
 use std::{
     fs::File,
     io::{self, Cursor, Read, stdin},
     os::fd::AsFd,
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use csv::ByteRecord;
 use indicatif::ProgressBar;
 use liblzma::read::XzDecoder;
 use niffler::Format;
-use walkdir::{DirEntry, WalkDir};
 
 use super::{Options, columnar::Columnar, delimited::Delimited, layout::KnownNames};
 
@@ -27,6 +26,8 @@ pub struct Shard {
     pub name: PathBuf,
     /// 0 for a pipe.
     pub bytes: u64,
+    /// The name of an earlier file that has the same bytes, or seems to be this one in another form.
+    pub twin: Option<PathBuf>,
 }
 
 /// Some rows of the columns that were asked for. An empty cell is NULL.
@@ -42,6 +43,11 @@ pub trait Table: Send {
 
     /// The first row, which shows what each column holds. A cell that cannot be shown is empty.
     fn first_row(&self) -> Vec<String>;
+
+    /// What separates its cells, if anything does.
+    fn delimiter(&self) -> Option<u8> {
+        None
+    }
 
     /// Hands over the columns at `places`, and returns how many rows were passed over for holding no event.
     /// One of them may be that of the `phone`.
@@ -60,28 +66,8 @@ impl Batch {
 }
 
 impl Shard {
-    /// The file at `path`, or all in that folder but for those that Spark and file managers leave beside the data.
-    pub fn all(path: &Path) -> Result<Vec<Self>> {
-        if !path.is_dir() {
-            let bytes = path.metadata().map_or(0, |it| it.len());
-            return Ok(vec![Self { path: path.into(), name: PathBuf::new(), bytes }]);
-        }
-        let is_data = |entry: &DirEntry| {
-            let name = entry.file_name().to_string_lossy();
-            entry.depth() == 0 || !name.starts_with(['.', '_']) || name.contains('=')
-        };
-        let mut shards = Vec::new();
-        for entry in
-            WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter().filter_entry(is_data)
-        {
-            let entry = entry?;
-            if entry.file_type().is_file() {
-                let (name, bytes) = (entry.path().strip_prefix(path)?.into(), entry.metadata()?.len());
-                shards.push(Self { path: entry.into_path(), name, bytes });
-            }
-        }
-        ensure!(!shards.is_empty(), "the folder has no files");
-        Ok(shards)
+    pub fn new(path: PathBuf, name: PathBuf, bytes: u64) -> Self {
+        Self { path, name, bytes, twin: None }
     }
 
     /// The columns that a partitioned export keeps in the names of folders, such as `region=BR`, with their values.

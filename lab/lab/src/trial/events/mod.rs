@@ -1,20 +1,23 @@
 //! The user's own events, from CSV or Parquet. Each takes 16 bytes, and 4 more for each column that the job reads.
 //!
-//! One thread turns a file into batches of text (`file.rs`, `delimited.rs`, `columnar.rs`), with only the columns that
-//! are needed (`layout.rs`). Another turns those into events (`cells.rs`, `times.rs`). See journal/reading-event-files.md.
+//! `folder.rs` lists the files. One thread turns each into batches of text (`file.rs`, `delimited.rs`, `columnar.rs`),
+//! with only the columns that are needed (`layout.rs`). Another turns those into events (`cells.rs`, `numbers.rs`, `times.rs`).
+//! See journal/reading-event-files.md.
 
 mod account;
 mod cells;
 mod columnar;
 mod delimited;
 mod file;
+mod folder;
 mod layout;
+mod numbers;
 mod rows;
 mod times;
 
 use std::{path::Path, sync::mpsc::sync_channel, thread};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use encoding_rs::Encoding;
 use indicatif::{HumanCount, ProgressBar};
 use phone::{Action, Column};
@@ -27,7 +30,9 @@ pub use self::account::Account;
 use self::{
     cells::Cells,
     file::{Batch, Shard, Table, plain_name},
+    folder::Listing,
     layout::{KnownNames, Layout},
+    numbers::Notation,
     times::Times,
 };
 use super::phones::TrialJob;
@@ -54,6 +59,9 @@ pub struct Options {
     /// What separates the cells of a CSV file [default: a comma, semicolon, tab or bar, as the file's start shows]
     #[arg(long, value_name = "CHARACTER", value_parser = delimiter)]
     delimiter: Option<u8>,
+    /// What comes before the decimals of a CSV file's numbers: point or comma [default: refuse a number such as 5,000 if in doubt]
+    #[arg(long, value_name = "MARK", value_parser = decimal_mark)]
+    decimal_mark: Option<char>,
     /// The encoding of a CSV file, such as windows-1252 [default: as the file's start shows]
     #[arg(long, value_name = "NAME", value_parser = encoding)]
     encoding: Option<&'static Encoding>,
@@ -125,7 +133,8 @@ impl Columns<'_> {
 
 impl<'a> Reading<'a, '_> {
     fn all(mut self, path: &Path, bar: &ProgressBar) -> Result<Events<'a>> {
-        let (shards, known) = (Shard::all(path)?, KnownNames::new(self.options, &self.table, &self.reads));
+        let Listing { shards, links } = Listing::of(path)?;
+        let known = KnownNames::new(self.options, &self.table, &self.reads);
         bar.set_length(shards.iter().map(|shard| shard.bytes).sum());
         for shard in &shards {
             let table = shard.open(self.options, &known, bar);
@@ -152,7 +161,7 @@ impl<'a> Reading<'a, '_> {
         // Counting would otherwise wait for memory at each cell. Here many cells are fetched at once.
         columns.0.iter_mut().for_each(|(_, cells)| cells.reorder(list.par_iter().map(|event| event.number)));
         list.par_iter_mut().enumerate().for_each(|(at, event)| event.number = at as u32);
-        (account.files, account.rows) = (shards.len(), list.len() as u64);
+        (account.files, account.links, account.rows) = (shards.len(), links, list.len() as u64);
         (account.names_phones, account.time_column) = (layout.phone.is_some(), layout.time);
         account.from_action =
             layout.columns.into_iter().filter_map(|(name, action)| action.map(|_| name)).collect();
@@ -175,6 +184,11 @@ impl<'a> Reading<'a, '_> {
         let places = layout.places(&heading)?;
         let has = [&layout.phone, &layout.time, &layout.table].map(Option::is_some);
         self.adopt(layout)?;
+        // Parquet's numbers come with a point, whatever the user says of CSV.
+        let delimiter = table.delimiter();
+        let decimal_mark = self.options.decimal_mark.filter(|mark| delimiter.is_some() || *mark == '.');
+        let notation = Notation { decimal_mark, delimiter };
+        self.events.columns.0.iter_mut().for_each(|(_, cells)| cells.expect(notation));
 
         let phone = has[0].then(|| places[0]);
         let (sender, batches) = sync_channel(4);
@@ -213,6 +227,12 @@ impl<'a> Reading<'a, '_> {
 
     /// The file `has` a column for the phone, the time and the table, or not.
     fn batch(&mut self, shard: &Shard, batch: &Batch, has: [bool; 3]) -> Result<()> {
+        if let Some(twin) = shard.twin.as_ref().filter(|_| !batch.numbers.is_empty()) {
+            bail!(
+                "it seems to be a copy of {}; remove one, or join them in one file if both should count",
+                twin.display()
+            );
+        }
         self.rows += batch.numbers.len() as u64;
         check_rows(self.rows)?;
         let mut columns = batch.columns.iter();
@@ -283,6 +303,14 @@ fn delimiter(text: &str) -> Result<u8, &'static str> {
         br"\t" => Ok(b'\t'),
         [byte] if !b"\"\r\n".contains(byte) && !byte.is_ascii_alphanumeric() => Ok(*byte),
         _ => Err("it must be one mark of ASCII, or \\t for a tab"),
+    }
+}
+
+fn decimal_mark(text: &str) -> Result<char, &'static str> {
+    match text {
+        "point" | "." => Ok('.'),
+        "comma" | "," => Ok(','),
+        _ => Err("it must be point or comma"),
     }
 }
 

@@ -22,7 +22,7 @@ const ESCAPED: &[u8] = br#"\""#;
 
 pub struct Rows {
     reader: Reader<Kept>,
-    delimiter: u8,
+    pub delimiter: u8,
     /// A guess, for the cells that are not UTF-8. One stray byte can mislead it, so it is applied to no others.
     legacy: Option<&'static Encoding>,
 }
