@@ -2,7 +2,7 @@
 
 use checker::history::*;
 
-use crate::{allowed, breaks, caught, excused, run::*, saw};
+use crate::{allowed, breaks, broken, caught, excused, run::*, saw};
 
 /// In slot 5 of the first window. The disks are back an hour later.
 const LOSS_MS: u64 = 400;
@@ -363,4 +363,80 @@ fn a_slot_that_was_called_closed_is_closed_on_the_ledger_and_takes_nothing_new()
     let attempt = find!(run, Attempt, |it| it.serial == 100);
     (attempt.sent_ms, attempt.done_ms) = (990, 995);
     breaks(&run, &["closed-was-true"]);
+}
+
+/// Shard 0 saves a token's first use in slot 5, at `first_ms`, and its second in slot 12. `closes` are its first, in order.
+fn spend_twice(run: &mut Run, first_ms: u64, closes: &[(&str, u32, u32)], counts_again: bool) {
+    const SECOND: u64 = STUFFED + 1;
+    find!(run, Start, |_it| true).shards = vec![0];
+    let first = find!(run, Sealed, |it| it.serial == STUFFED);
+    (first.slot, first.at_ms) = (5, first_ms);
+    let contents = Contents::Cells(vec![(SERIAL, SECOND, 0), (EXACT, 56, 1)]);
+    let second = Sealed { serial: SECOND, slot: 12, at_ms: 12 * HOUR_MS, contents, ..first.clone() };
+    let attempt = find!(run, Attempt, |it| it.serial == STUFFED);
+    attempt.answer = Answer::Saved;
+    let attempt = Attempt { serial: SECOND, sent_ms: second.at_ms, done_ms: second.at_ms, ..attempt.clone() };
+    let cheated = Cheated { serial: SECOND, token: BadToken::Spent, spent_by: Some(STUFFED) };
+    let place = run.0.iter().position(|event| matches!(event, Event::Cheated(_))).unwrap();
+    run.0.splice(place..=place, [Event::Sealed(second), Event::Attempt(attempt), Event::Cheated(cheated)]);
+    for (window, serial) in [(0, STUFFED), (1, SECOND)].into_iter().take(1 + usize::from(counts_again)) {
+        run.rows(SERIAL, window).push((serial, vec![1]));
+        let (_, values) = run.rows(EXACT, window).iter_mut().find(|(cohort, _)| *cohort == 56).unwrap();
+        values.iter_mut().for_each(|value| *value += 1);
+    }
+    for (order, &(closing, start, end)) in (0..).zip(closes.iter().rev()) {
+        let close =
+            Logged::Close { public: "key".into(), slots: Slots { start, end }, closing: closing.into() };
+        log_early(run, close, 8 * HOUR_MS + order);
+    }
+}
+
+#[test]
+fn a_shard_counts_a_token_again_exactly_if_lost_disks_took_it_from_that_count() {
+    let judge = |first_ms, closes: &[_], is_forgotten: bool, has_a_loss| {
+        for counts_again in [false, true] {
+            let wrong: &[_] = match (is_forgotten, counts_again) {
+                (true, false) => &["acknowledged-counted", "exact-totals"],
+                (false, true) => &["bad-tokens-refused", "exact-totals"],
+                _ => &[],
+            };
+            let mut run = Run::clean();
+            if has_a_loss {
+                lose_group(&mut run, 0);
+            }
+            spend_twice(&mut run, first_ms, closes, counts_again);
+            let judgement = run.judge();
+            let mut found = broken(&judgement, |_| true);
+            // These records serve releases of the lost slots, so that both uses can be seen.
+            found.retain(|check| {
+                ["acknowledged-counted", "bad-tokens-refused", "exact-totals"].contains(check)
+            });
+            assert_eq!(Vec::from_iter(found), wrong, "{closes:?}, {counts_again}: {judgement}");
+        }
+    };
+    let (before, after) = (LOSS_MS - 1, LOSS_MS + 1);
+    let (counted, lost, second) = (("frozen", 0, 7), ("lost", 5, 7), ("frozen", 7, 13));
+    judge(before, &[counted, lost, second], true, true);
+    // The first use came after the restore, in a slot that was lost as a whole.
+    judge(after, &[lost, second], true, true);
+    // No disks were lost.
+    judge(before, &[counted, lost, second], false, false);
+    // The loss was logged only after the second use's slot had been counted.
+    judge(before, &[counted, second, lost], false, true);
+    // A later checkpoint has the token, or its own does.
+    judge(before, &[counted, ("lost", 5, 6), second], false, true);
+    judge(before, &[counted, ("lost", 6, 7), second], false, true);
+    // A slot that was counted without it has no token to pass on.
+    judge(before, &[("lost", 5, 6), ("frozen", 6, 7), second], true, true);
+}
+
+#[test]
+fn disks_that_were_lost_before_a_tokens_slot_began_do_not_excuse_its_second_use() {
+    let mut run = Run::clean();
+    run.fault(10, "wipe-disk", true);
+    find!(run, Fault, |it| it.at_ms == 10).groups_lost = vec![0];
+    run.add(Event::Undone(Undone { at_ms: 20, began_ms: 10 }));
+    spend_twice(&mut run, LOSS_MS, &[("lost", 5, 7), ("frozen", 7, 13)], true);
+    report_lost(&mut run, 0, 1, HOUR_MS);
+    assert!(broken(&run.judge(), |_| true).contains("bad-tokens-refused"));
 }
