@@ -37,6 +37,9 @@ const UNSEALED: &str = "a segment that names a lost store is not sealed";
 struct Source {
     due_at: Instant,
     timeout: Duration,
+    /// Whether it has ended the puts that it had in hand when this node started.
+    puts_ended: Result<(), String>,
+    /// Since the last mate was found to have ended its puts.
     was_copied: bool,
     /// Since when it has failed, and why it did last.
     failure: Option<(Instant, String)>,
@@ -78,6 +81,9 @@ async fn copy_from_due_mates(node: &Node, sources: &mut BTreeMap<NodeId, Source>
         return Err("it has not read the log".into());
     }
     sources.retain(|id, _| mates.contains(id));
+    if !node.counter.is_refilled.load(Relaxed) {
+        await_puts(node, &mates, sources).await;
+    }
     for mate in mates {
         // The reserve is for a batch that may have no other copy. Checkpoints need it more than third copies do.
         let is_another_failing = sources.iter().any(|(id, it)| *id != mate && it.failure.is_some());
@@ -93,9 +99,24 @@ async fn copy_from_due_mates(node: &Node, sources: &mut BTreeMap<NodeId, Source>
     lacking.filter_map(|it| it.failure.clone()).nth(tolerated).map_or(Ok(()), |(_, why)| Err(why.into()))
 }
 
+/// One mate's put may land on any other. So once a mate has ended its puts, **all** must be copied again.
+async fn await_puts(node: &Node, mates: &[NodeId], sources: &mut BTreeMap<NodeId, Source>) {
+    for mate in mates {
+        let source = sources.entry(*mate).or_insert_with(Source::new);
+        if source.puts_ended.is_err() && source.due_at <= Instant::now() {
+            source.puts_ended =
+                in_hand::wait_at(node, *mate, LIST_TIMEOUT).await.map_err(|why| why.to_string());
+            if source.puts_ended.is_ok() {
+                sources.values_mut().for_each(|it| (it.was_copied, it.due_at) = (false, Instant::now()));
+            }
+        }
+    }
+}
+
 impl Source {
     fn new() -> Self {
-        Self { due_at: Instant::now(), timeout: LIST_TIMEOUT, was_copied: false, failure: None }
+        let puts_ended = Err("it has not been asked yet".into());
+        Self { due_at: Instant::now(), timeout: LIST_TIMEOUT, puts_ended, was_copied: false, failure: None }
     }
 
     async fn copy(&mut self, node: &Node, mate: NodeId, purpose: Purpose) {
@@ -116,7 +137,7 @@ impl Source {
     async fn try_to_copy(&mut self, node: &Node, mate: NodeId, purpose: Purpose) -> Result<(), Setback> {
         let is_first = !self.was_copied && !node.counter.is_refilled.load(Relaxed);
         // Asked before the lists are, which must have all that these bring. What the lists do have is copied in any case.
-        let settled = if is_first { await_settling(node, mate).await.map(Some) } else { Ok(None) };
+        let settled = if is_first { self.require_settled(node).map(Some) } else { Ok(None) };
         let segments = Stores { node, timeout: LIST_TIMEOUT }.store(mate)?.list_segments().await?;
         let (store, began) = (Stores { node, timeout: self.timeout }.store(mate)?, Instant::now());
         let copying = async {
@@ -146,12 +167,12 @@ impl Source {
             _ => Ok(()),
         })
     }
-}
 
-async fn await_settling(node: &Node, mate: NodeId) -> Result<Vec<Segment>, Setback> {
-    in_hand::wait_at(node, mate, LIST_TIMEOUT).await?;
-    let segments = segments_of_lost_stores(node);
-    if segments.iter().any(|it| it.seal().is_none()) { Err(UNSEALED.into()) } else { Ok(segments) }
+    fn require_settled(&self, node: &Node) -> Result<Vec<Segment>, Setback> {
+        self.puts_ended.clone()?;
+        let segments = segments_of_lost_stores(node);
+        if segments.iter().any(|it| it.seal().is_none()) { Err(UNSEALED.into()) } else { Ok(segments) }
+    }
 }
 
 async fn copy_files(node: &Node, mate: &AnyStore) -> Result<(), Setback> {
