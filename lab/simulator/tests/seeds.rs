@@ -85,6 +85,11 @@ fn a_store_is_not_ready_while_a_writer_relies_on_what_its_lost_disk_confirmed() 
 }
 
 #[test]
+fn a_store_copies_each_mate_only_after_every_other_has_ended_its_puts() {
+    passes("1 12 --scenario storm --round hasty-restore");
+}
+
+#[test]
 fn a_store_that_is_refilled_before_a_segment_is_logged_gets_its_first_batch_back() {
     passes("1 6 --scenario storm --round late-open");
 }

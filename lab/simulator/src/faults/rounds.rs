@@ -66,6 +66,8 @@ pub enum Round {
     RestoresInTurn,
     /// A store confirms a batch and is wiped before another gets it. It must not be ready until it has that batch again
     StaleConfirmation,
+    /// The same, and the other store is wiped at the instant when the first is ready
+    HastyRestore,
     /// Both stores of a new segment lose their disks in turn, the first before the segment is logged. Nothing may be lost
     LateOpen,
     /// A site dies, hangs or is cut off. Receipts and releases must go on
@@ -215,7 +217,9 @@ impl Faults<'_> {
             Round::RestoresInTurn => self.restore_in_turn(&nodes, deadline, random)?,
             Round::LastGoodCopy if focus != Peers::Ledger => self.hide_the_last_good_store(&nodes, random)?,
             Round::UnendorsedChip => self.keep_a_chip_unendorsed(&nodes, random)?,
-            Round::StaleConfirmation if nodes.len() == 3 => self.outlive_a_confirmation(&nodes, random)?,
+            Round::StaleConfirmation | Round::HastyRestore if nodes.len() == 3 => {
+                self.outlive_a_confirmation(&nodes, round == Round::HastyRestore, random)?
+            }
             Round::LateOpen if nodes.len() == 3 => self.refill_before_an_open(&nodes, random)?,
             Round::LostSite => self.lose_a_site(random)?,
             Round::RestoredSite => self.restore_a_site_beside_an_absent_one(random)?,

@@ -126,8 +126,13 @@ impl Faults<'_> {
     }
 
     /// A store confirms a batch, loses its disk and is refilled, all before a second store gets that batch. Then the second loses
-    /// its disk, if the first says that it is ready.
-    pub(super) fn outlive_a_confirmation(&mut self, nodes: &[usize], random: &mut Random) -> Result<()> {
+    /// its disk, if the first says that it is ready. If this `is_hasty`, that is before the first can look at its mates again.
+    pub(super) fn outlive_a_confirmation(
+        &mut self,
+        nodes: &[usize],
+        is_hasty: bool,
+        random: &mut Random,
+    ) -> Result<()> {
         let (mut nodes, busiest) = (nodes.to_vec(), self.system.leader(self.hosts[nodes[0]].server.peers));
         nodes.sort_by_key(|node| Some(&self.hosts[*node].server.name) != busiest.as_ref());
         let [writer, first, second] = nodes[..] else { unreachable!("it is played on triples") };
@@ -140,7 +145,9 @@ impl Faults<'_> {
         self.start_server(first)?;
         self.await_readiness(first, Duration::from_secs(1));
         kernel().blocked_dials.clear();
-        sleep(pick_ms(random, &[400, 800]));
+        if !is_hasty {
+            sleep(pick_ms(random, &[400, 800]));
+        }
         if self.await_readiness(first, Duration::from_secs(2)) {
             self.lose_a_disk(second, random);
         }
