@@ -8,7 +8,7 @@ use segment::{Batch, BatchError, BatchName, SegmentId, Vote};
 
 use crate::node::Setback;
 
-/// Batches that are fetched together. A store may be a long round trip away.
+/// The most batches that are fetched together. A store may be a long round trip away.
 const READ_AHEAD: usize = 64;
 
 /// The batches of a chain that may hold uploads of one slot, last first.
@@ -17,6 +17,9 @@ pub(super) struct Chain {
     slot: Slot,
     tip: Option<Vote>,
     ahead: VecDeque<Batch>,
+    /// How many to fetch next: twice as many as came last time. Each may cost a handshake with every store, so stores that
+    /// are too busy to answer must not be asked for as many again.
+    window: usize,
 }
 
 pub(super) enum Link {
@@ -28,7 +31,7 @@ pub(super) enum Link {
 
 impl Chain {
     pub fn new(segment: SegmentId, seal: Vote, slot: Slot) -> Self {
-        Self { segment, slot, tip: Some(seal), ahead: VecDeque::new() }
+        Self { segment, slot, tip: Some(seal), ahead: VecDeque::new(), window: 1 }
     }
 
     /// `fetch` gives `None` if no store has that batch.
@@ -42,8 +45,9 @@ impl Chain {
         let wanted = self.segment.last_batch(tip);
         if self.ahead.front().is_none_or(|batch| batch.name() != wanted) {
             // All but the first are guesses, which are wrong where the chain passes to an earlier ballot.
-            let names = (1..=wanted.index).rev().take(READ_AHEAD).map(|index| BatchName { index, ..wanted });
-            let mut batches = stream::iter(names).map(fetch).buffered(READ_AHEAD);
+            let window = std::mem::replace(&mut self.window, 1);
+            let names = (1..=wanted.index).rev().take(window).map(|index| BatchName { index, ..wanted });
+            let mut batches = stream::iter(names).map(fetch).buffered(window);
             let Some(first) = batches.next().await.transpose()?.flatten() else { return Ok(Link::Missing) };
             let mut previous = first.previous();
             self.ahead = [first].into();
@@ -53,6 +57,7 @@ impl Chain {
                 previous = batch.previous();
                 self.ahead.push_back(batch);
             }
+            self.window = READ_AHEAD.min(2 * self.ahead.len());
         }
         let batch =
             self.ahead.pop_front().filter(|batch| batch.tip() == tip).ok_or(BatchError::OffTheChain)?;
