@@ -1,7 +1,7 @@
 """Usage: far.py SEED
 
 Prints a workload in which sites are far apart, and five roles fail in the same instant. Distance widens the gaps
-between a commit and its watermark, so faults land inside them. Every third seed also rolls back a whole group.
+between a batch's puts and its commit, so faults land inside them. Every third seed also rolls back a whole group.
 """
 
 import random

@@ -1,6 +1,7 @@
 """An auditor, who reads the public log from a front: its checkpoint, its entries (C2SP tlog-tiles) and their blobs."""
 
-from phone.messages import decode_entry, sha256
+from phone.messages import sha256
+from phone.segments import read_any_entry
 
 BUNDLE = 256
 
@@ -33,9 +34,7 @@ class Auditor:
     def read_blobs(self):
         """Returns whether every blob that an entry names got an answer other than "later"."""
         statuses = set()
-        # The records of docs/segments.md have a format of their own, and name no blob.
-        entries = [entry for entry in self.entries if not entry.startswith(b"tally segments\n")]
-        for digest in {digest for entry in entries for digest in blobs_named(*decode_entry(entry))}:
+        for digest in {digest for entry in self.entries for digest in blobs_named(*read_any_entry(entry))}:
             with self.site.connect(self.front, timeout_s=60) as connection:
                 status, blob = connection.ask(f"/v1/blobs/{digest.hex()}")
             self.site.record("blob", by=self.front, wanted=digest, status=status, got=sha256(blob))

@@ -77,9 +77,7 @@ def upgrade(cluster):
     build = cluster.site.folder / "next-aggregator"
     build.write_bytes(cluster.tally.with_name("tally-aggregator").read_bytes() + b"the next build")
     build.chmod(0o755)
-    # Each new group takes the next id, and the weight of the one that it replaces.
-    inherited = dict(enumerate(cluster.weights.values(), max(cluster.weights, default=0) + 1))
-    insist_on_weights(cluster, inherited, "upgrade", build, "--commit", "next", *timing(cluster))
+    insist_on_weights(cluster, cluster.weights, "upgrade", build, "--commit", "next", *timing(cluster))
 
 
 BY_NAME = {change.__name__: change for change in [job, retire, add, add_lighter, weigh, reweigh, drain, upgrade]}

@@ -6,6 +6,7 @@ import secrets
 import subprocess
 import time
 import tomllib
+from collections import Counter
 from functools import lru_cache
 
 from . import accounts
@@ -14,8 +15,10 @@ from .network import Network
 
 # Only a cluster that is stuck should meet this, however slow the machine.
 DEADLINE_S = 180
-# Small enough that restarts begin from checkpoints.
+# Small enough that a Raft group's restarts begin from checkpoints.
 CHECKPOINT_BYTES = 48 << 10
+# Some dozens of uploads, and far more than fronts send to a node that has no batches.
+SAMPLE_BYTES = 48 << 10
 
 # Work in this process delays the proxies, which share its interpreter.
 parse_toml = lru_cache(tomllib.loads)
@@ -33,7 +36,7 @@ class Cluster:
         self.weights = {}
         # An address of its own leaves all of its ports free.
         address = f"127.{64 + secrets.randbelow(128)}.{secrets.randbelow(256)}.{1 + secrets.randbelow(254)}"
-        options = [f"--{name}={value}" for name, value in shape.items()]
+        options = [f"--{name}" if value is True else f"--{name}={value}" for name, value in shape.items()]
         self.command("init", f"--address={address}", f"--test-clock={site.clock.path}", *options).check_returncode()
 
     def command(self, *words):
@@ -82,8 +85,20 @@ class Cluster:
         self.wait_until("every node is ready", lambda: all(map(Machine.is_ready, self.machines.values())))
 
     def leaders(self):
+        """The ledger's leader, and the node that does an aggregator leader's work."""
         nodes = json.loads(self.command("status", "--json").stdout)["nodes"]
-        return {node["name"] for node in nodes if node["state"] == "leader"}
+        return {node["name"] for node in nodes if node["state"] == "leader"} | {self.writer().name}
+
+    def writer(self) -> Machine:
+        """The aggregator to which the fronts are sending most."""
+        before = self.given()
+        self.wait_until("fronts send uploads", lambda: (self.given() - before).total() >= SAMPLE_BYTES)
+        return (self.given() - before).most_common(1)[0][0]
+
+    def given(self) -> Counter[Machine]:
+        """The bytes that fronts have sent to each aggregator."""
+        fronts, nodes = ([m for m in self.machines.values() if m.role == role] for role in ["front", "aggregator"])
+        return Counter({node: sum(self.network.sent[front.name, node.name] for front in fronts) for node in nodes})
 
     def shut_down(self):
         for machine in self.machines.values():
@@ -93,6 +108,5 @@ class Cluster:
 def configure(machine):
     if machine.role == "issuer":
         accounts.serve_for(machine)
-    if machine.role == "aggregator":
-        path = machine.folder / "aggregator-host.json"
+    if (path := machine.folder / "aggregator-host.json").exists():
         path.write_text(json.dumps(json.loads(path.read_text()) | {"checkpoint_every_bytes": CHECKPOINT_BYTES}))

@@ -10,6 +10,9 @@ def choose_victims(cluster, blows, chance):
     """For each blow, its action and its machines. All aggregators are of one group, and none is struck twice."""
     unharmed, leaders = list(cluster.machines.values()), cluster.leaders()
     group = chance.choice(sorted({machine.group for machine in unharmed if machine.role == "aggregator"}))
+    if any(blow.split()[1] in ("aggregator-leader", "group") for blow in blows):
+        # Only that triple has fresh batches to lose.
+        (group,) = (machine.group for machine in unharmed if machine.role == "aggregator" and machine.name in leaders)
     for action, victim in map(str.split, blows):
         role = {"group": "aggregator", "ledgers": "ledger"}.get(victim, victim.split("-")[0])
         machines = [machine for machine in unharmed if machine.role == role and machine.group in (None, group)]

@@ -1,72 +1,56 @@
-"""Making each group's leader late, so that fronts give its batches to followers."""
+"""Making the busiest node late, so that fronts give their batches to another."""
 
 import random
 import signal
 import threading
 import time
 
-# A front passes over a replica that is silent for 100 ms. The first two stay under that, and `crawl` goes over it.
+from .cluster import SAMPLE_BYTES
+
+# A front passes over a node that is 20 ms later than another. `crawl` also has it send each batch to a second node.
 DELAYS_S = {"lag": 0.05, "crawl": 0.14}
 STOPPED_S, RUNNING_S = (0.03, 0.09), (0.005, 0.015)
-# Some eighty uploads, and far more than fronts send to a replica that has no batches.
-SAMPLE_BYTES = 48 << 10
 
 
 class Lateness:
-    """`lag` delays what fronts send to a leader, `crawl` all that is sent to it, and `stutter` keeps stopping it."""
+    """`lag` delays what fronts send to the node, `crawl` all that is sent to it, and `stutter` keeps stopping it."""
 
     def __init__(self, cluster, how):
         self.cluster, self.how, self.over = cluster, how, threading.Event()
-        self.replicas = [machine for machine in cluster.machines.values() if machine.role == "aggregator"]
-        self.fronts = [machine.name for machine in cluster.machines.values() if machine.role == "front"]
-        self.stutterers = {}
+        self.stutterer = threading.Thread(target=self.stutter, daemon=True)
 
     def __enter__(self):
-        """Returns once the followers are given most batches, so that the blows fall on that."""
-        self.slow_the_leaders()
-        self.cluster.wait_until("followers relieve their leaders", self.are_relieved)
+        """Returns once the others are given most batches, so that the blows fall on that."""
+        self.node = self.cluster.writer()
+        self.began, self.before = time.monotonic(), self.cluster.given()
+        if self.how == "stutter":
+            self.stutterer.start()
+        else:
+            for source in self.cluster.machines.values():
+                if source.role == "front" or self.how == "crawl":
+                    self.cluster.network.delays[source.name, self.node.name] = DELAYS_S[self.how]
+        self.cluster.wait_until("other nodes relieve the late one", self.is_relieved)
 
     def __exit__(self, *_):
         self.over.set()
-        for stutterer in self.stutterers.values():
-            stutterer.join()
+        if self.how == "stutter":
+            self.stutterer.join()
         self.cluster.network.delays.clear()
         self.cluster.site.record("late", began=self.began, how=self.how, **self.relief)
 
-    def slow_the_leaders(self):
-        self.leaders = self.leaders_now()
-        self.began, self.before = time.monotonic(), self.given()
-        for leader in self.leaders:
-            if self.how != "stutter":
-                for source in self.fronts if self.how == "lag" else self.cluster.machines:
-                    self.cluster.network.delays[source, leader.name] = DELAYS_S[self.how]
-            elif leader not in self.stutterers:
-                self.stutterers[leader] = threading.Thread(target=self.stutter, args=(leader,), daemon=True)
-                self.stutterers[leader].start()
-
-    def are_relieved(self):
-        """Batches that go elsewhere because the lead has moved do not count."""
-        to_leaders, to_followers = (now - then for now, then in zip(self.given(), self.before, strict=True))
-        if to_leaders + to_followers < SAMPLE_BYTES:
+    def is_relieved(self) -> bool:
+        sample = self.cluster.given() - self.before
+        if sample.total() < SAMPLE_BYTES:
             return False
-        self.relief = dict(to_leaders=to_leaders, to_followers=to_followers)
-        if self.leaders and self.leaders == self.leaders_now() and to_followers > to_leaders:
+        self.relief = dict(to_it=sample[self.node], to_others=sample.total() - sample[self.node])
+        if 2 * sample[self.node] < sample.total():
             return True
-        self.slow_the_leaders()
+        self.began, self.before = time.monotonic(), self.cluster.given()
         return False
 
-    def leaders_now(self):
-        names = self.cluster.leaders()
-        return [replica for replica in self.replicas if replica.name in names]
-
-    def given(self):
-        """The bytes that fronts have sent to the leaders, and to their followers."""
-        sent, followers = self.cluster.network.sent, [r for r in self.replicas if r not in self.leaders]
-        return [sum(sent[f, r.name] for f in self.fronts for r in some) for some in (self.leaders, followers)]
-
-    def stutter(self, leader):
-        process = leader.process
-        while not self.over.wait(random.uniform(*RUNNING_S)) and leader.process is process:
-            leader.signal(signal.SIGSTOP)
+    def stutter(self):
+        process = self.node.process
+        while not self.over.wait(random.uniform(*RUNNING_S)) and self.node.process is process:
+            self.node.signal(signal.SIGSTOP)
             time.sleep(random.uniform(*STOPPED_S))
-            leader.signal(signal.SIGCONT)
+            self.node.signal(signal.SIGCONT)

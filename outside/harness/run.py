@@ -32,7 +32,7 @@ class Run:
         self.site, self.schedule, self.crowds, self.rate = Site(folder), schedule, crowds, rate
         self.chance = random.Random(schedule.seed)
         self.site.clock.set((int(time.time()) // 86_400 * 24 + schedule.start_hour) * 3600, speed=0)
-        self.cluster = Cluster(self.site, tally, schedule.shape, workload.SECRET[:14])
+        self.cluster = Cluster(self.site, tally, {"core": "segments"} | schedule.shape, workload.SECRET[:14])
         self.processes = multiprocessing.get_context("spawn")
         self.stopping, self.progress, self.clients = self.processes.Event(), crowd.Progress(self.processes), []
         self.rush = rush.Signals(self.processes)
@@ -148,7 +148,7 @@ class Run:
         self.cluster.wait_until("a front sheds a new upload", lambda: self.rush.shed.value > shed)
         self.cluster.wait_until("a wave is saved in part and shed in part", lambda: self.rush.served.value > served)
         if episode.late:
-            # A late leader must stand out from its followers when the blows fall.
+            # A late node must stand out from the others when the blows fall.
             delays.clear()
             delays.update(before)
         self.cluster.wait_until("the next wave waits for its answers", partial(self.rush.waiting.wait, 1))
@@ -166,7 +166,7 @@ class Run:
         self.cluster.wait_until_ready()
         self.progress.streak.value = 0
         self.cluster.wait_until("uploads get receipts", lambda: self.progress.streak.value >= STREAK)
-        # A replica that was cut off may have called itself ready before it learned that it had been dropped.
+        # A node that was cut off may have called itself ready before it learned what it had missed.
         self.cluster.wait_until_ready()
         self.site.record("recovered", slot=self.site.clock.slot())
 

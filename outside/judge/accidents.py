@@ -62,12 +62,11 @@ def no_node_crashes(record):
 
 @rule("P6")
 def a_lost_majority_is_reported(record):
-    """What a group saved before it lost every disk is released whole, or reported lost."""
-    for disaster in record.disasters:
+    """What was saved before a triple lost every disk is released whole, or reported lost."""
+    for disaster in record.lost_triples:
         saved = (name for name in record.uploads if record.receipts[name].get("saved", disaster.began) < disaster.began)
         for name in saved:
-            if record.group(record.uploads[name]) == disaster.group:
-                yield set(record.counts[name]) <= {1}, f"upload {name} is missing from a release that came out"
+            yield record.counts_once(name), f"upload {name} is missing from a release that came out"
 
 
 @rule("changes")

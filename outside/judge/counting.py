@@ -17,7 +17,7 @@ MAY_NEVER_COUNT = {"unlogged-offer", "bad-token"}
 def counted_once(record, names):
     for name in names:
         if "saved" in record.receipts[name] and record.counts[name]:
-            yield set(record.counts[name]) == {1}, f"upload {name} was saved, and counted {record.counts[name]} times"
+            yield record.counts_once(name), f"upload {name} was saved, and counted {record.counts[name]} times"
 
 
 @rule("P1")
@@ -89,8 +89,7 @@ def closed_is_true(record):
         for upload in uploads:
             saved = record.receipts[upload.upload].get("saved")
             if saved and min(sent.began for sent in record.sends[upload.upload]) > first.at:
-                is_undone = any(d.group == terms.group and first.began < d.began < saved for d in record.disasters)
-                yield is_undone and EXCUSED, f"slot {slot} was called closed, and then took the new {upload.upload}"
+                yield False, f"slot {slot} was called closed, and then took the new {upload.upload}"
 
 
 @rule("P1")

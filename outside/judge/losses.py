@@ -1,7 +1,12 @@
 """What a disaster excuses: only what the disks that it took were holding."""
 
+import math
+from types import SimpleNamespace
+
 from phone.messages import SLOTS, sha256
 from phone.postcard import U32
+
+from .record import Record
 
 
 def due(end):
@@ -9,16 +14,16 @@ def due(end):
     return (end + 1) * 3600
 
 
-def reports(record, group, slots, by):
-    """Where the group logged as lost one of these slots, if that had begun when it recovered from a disaster."""
-    keys = {key.value.terms.public for key in record.entries("key") if key.value.terms.group == group}
-    held = {slot for d in record.disasters if d.group == group and d.began < by for slot in slots if slot <= d.slot}
+def reports(record, slots, by, shard=None):
+    """Where any shard, or that one, logged as lost one of these slots that had begun at a recovery from a disaster."""
+    keys = {key.value.terms.public for key in record.entries("key") if shard in (None, key.value.terms.group)}
+    held = {slot for d in record.lost_triples if d.began < by for slot in slots if slot <= d.slot}
     lost = (close for close in record.entries("close") if close.value.closing.kind == "lost")
     return [close.index for close in lost if close.value.key in keys and not held.isdisjoint(close.value.slots)]
 
 
-def took_slot(record, group, slot, by):
-    return bool(reports(record, group, [slot], by))
+def took_slot(record, shard, slot, by):
+    return bool(reports(record, [slot], by, shard))
 
 
 def first_entry(record, window):
@@ -28,9 +33,8 @@ def first_entry(record, window):
 
 
 def took_release(record, window, by):
-    """Whether a group's disaster took the counts of one of its slots before it was charged."""
-    groups, entry = {d.group for d in record.disasters if d.group is not None}, first_entry(record, window)
-    return any(index < entry for group in groups for index in reports(record, group, window.slots, by))
+    """Whether a disaster took the counts of one of its slots before it was charged."""
+    return any(index < first_entry(record, window) for index in reports(record, window.slots, by))
 
 
 def coordinators(record, window):
@@ -44,20 +48,17 @@ def coordinators(record, window):
 
 
 def took_numbers(record, window, by):
-    """Whether a disaster took its coordinator's slots, and was first reported after the charge. It may stay pending."""
-    groups = coordinators(record, window)
-    struck = (d for d in record.disasters if d.group in groups and due(window.slots.stop) <= d.clock and d.began < by)
-    return any(reports(record, d.group, window.slots, by) for d in struck) and not took_release(record, window, by)
+    """Whether a disaster took its draft, as its coordinator first reported after the charge. It may stay pending."""
+    was_struck = any(due(window.slots.stop) <= d.clock and d.began < by for d in record.lost_triples)
+    is_reported = any(reports(record, window.slots, by, shard) for shard in coordinators(record, window))
+    return was_struck and is_reported and not took_release(record, window, by)
 
 
-def took_noise(record, window, repeats):
-    """Whether each of these entries followed a disaster of its own, to a group with a part in the release, once due."""
-    keys = [key.value.terms for key in record.entries("key")]
-    groups = {key.group for key in keys if any(record.closes[key.public, slot] for slot in window.slots)}
-    struck = [d for d in record.disasters if d.group in groups and due(window.slots.stop) <= d.clock]
-    for earlier, entry in enumerate(repeats):
-        reads = (read.at for read in record.events["entries"] if read.first + len(read.entries) > entry.index)
-        seen = min(reads, default=float("inf"))
-        if sum(d.began < seen for d in struck) <= earlier:
-            return False
-    return True
+def took_token(record: Record, first: SimpleNamespace, second: SimpleNamespace) -> bool:
+    """Whether a disaster took the slot of a token's first use, as the log said before the second use was counted."""
+    key = record.logged[second.key].value.terms
+    its = (close for close in record.entries("close") if close.value.key == key.public)
+    counted_at = min((close.index for close in its if second.slot in close.value.slots), default=0)
+    reported_at = reports(record, [first.slot], math.inf, record.group(first))
+    is_later = first.slot < second.slot and record.group(first) == key.group
+    return is_later and any(index < counted_at for index in reported_at)

@@ -9,9 +9,9 @@ from phone import domains, jobs, sampling
 from phone.messages import vacated_by
 from phone.refusal import Refusal
 
-from . import losses, truth
+from . import truth
 from .record import Window, grouped, window_of
-from .rules import EXCUSED, rule
+from .rules import rule
 
 # The one job of the workload that chooses its own noise.
 METERED_JOB = "in-sql"
@@ -57,7 +57,7 @@ def numbers_are_charged_once(record):
             served = {asked.answer for asked in answers if asked.status == 200 and asked.form == "raw"}
             logged, release = [entry.value.numbers.hex() for entry in charged[window]], record.releases[window]
             is_own = Window(release.job.hex(), release.slots) == window
-            is_only = len(logged) == 1 or losses.took_noise(record, window, charged[window][1:]) and EXCUSED
+            is_only = len(logged) == 1
             yield is_own and served == set(logged[:1]) and is_only, f"{window} served {served}, and logged {logged}"
 
 

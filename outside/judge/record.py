@@ -7,8 +7,9 @@ from types import SimpleNamespace
 
 from phone import jobs, merkle, postcard
 from phone.checkpoints import witnessed
-from phone.messages import RELEASE, TRUST, days_touched, decode_entry, entry_id
+from phone.messages import RELEASE, TRUST, days_touched, entry_id
 from phone.refusal import Refusal
+from phone.segments import read_any_entry
 
 Logged = namedtuple("Logged", "index kind value")
 Window = namedtuple("Window", "job slots")
@@ -54,11 +55,17 @@ class Record:
     def logged(self):
         """Each entry's first place in the log, by its id."""
         places = reversed(list(enumerate(self.log)))
-        return {entry_id(entry).hex(): Logged(index, *decode_entry(entry)) for index, entry in places}
+        return {entry_id(entry).hex(): Logged(index, *read_any_entry(entry)) for index, entry in places}
 
     def entries(self, kind):
-        decoded = (Logged(index, *decode_entry(entry)) for index, entry in enumerate(self.log))
+        decoded = (Logged(index, *read_any_entry(entry)) for index, entry in enumerate(self.log))
         return [entry for entry in decoded if entry.kind == kind]
+
+    def segments(self, kind: str) -> list[Logged]:
+        """The ledger's opens, seals, marks or floors."""
+        return [
+            Logged(it.index, *each) for it in self.entries("segments") for each in it.value.records if each.kind == kind
+        ]
 
     @cached_property
     def jobs(self):
@@ -126,11 +133,26 @@ class Record:
         covering = {slot: [serials for its, serials in self.census.items() if slot in its] for slot in slots}
         return {name: [serials[u.serial] for serials in covering[u.slot]] for name, u in self.uploads.items()}
 
+    @cached_property
+    def rivals(self) -> dict[str, list[str]]:
+        """For each upload, the others that were sent with its token on that day, for no later slot."""
+        sent = (upload for name, upload in self.uploads.items() if upload.token and name in self.sends)
+        found = defaultdict(list)
+        for uses in grouped(sent, lambda upload: (upload.token, upload.slot // 24)).values():
+            for one in uses:
+                found[one.upload] = [other.upload for other in uses if other is not one and other.slot <= one.slot]
+        return found
+
+    def counts_once(self, name: str) -> bool:
+        """Whether each release counts it once, or else none does because a rival may have counted in its place."""
+        is_beaten = any(self.counted(rival)[1] for rival in self.rivals[name])
+        return set(self.counts[name]) <= {1} or is_beaten and not any(self.counts[name])
+
     def counted(self, name):
         """Whether an upload certainly counted, and whether it may have."""
         if self.counts[name]:
             return (any(self.counts[name]),) * 2
-        return "saved" in self.receipts[name], name in self.sends
+        return "saved" in self.receipts[name] and not self.rivals[name], name in self.sends
 
     def group(self, upload):
         return self.logged[upload.key].value.terms.group
@@ -155,3 +177,8 @@ class Record:
                 when = dict(began=fault.began, clock=fault.clock, end=end.at, slot=end.slot)
                 found[fault.began] = SimpleNamespace(group=fault.group, **when)
         return list(found.values())
+
+    @cached_property
+    def lost_triples(self) -> list[SimpleNamespace]:
+        """The disasters of nodes. Any triple stores any shard's uploads, so each can cost every shard."""
+        return [disaster for disaster in self.disasters if disaster.group is not None]

@@ -1,7 +1,10 @@
 """What a rule is, and the verdict on it."""
 
 from collections import namedtuple
+from collections.abc import Callable
+from typing import TypeVar
 
+Check = TypeVar("Check", bound=Callable[..., object])
 RULES = {}
 # A rule yields this in place of True for a case that would have broken it, had no disks been lost.
 EXCUSED = "excused"
@@ -13,10 +16,10 @@ class Verdict(namedtuple("Verdict", "promise rule cases violations excused")):
         return "BROKEN" if self.violations else "held" if self.cases else "not exercised"
 
 
-def rule(promise):
+def rule(promise: str) -> Callable[[Check], Check]:
     """A rule yields, for each case that the record has of it, whether it held and what the case was."""
 
-    def register(check):
+    def register(check: Check) -> Check:
         RULES[check.__name__.replace("_", "-")] = promise, check
         return check
 

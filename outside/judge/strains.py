@@ -1,4 +1,4 @@
-"""The count is right while followers relieve a leader and while fronts shed load, and weights do as they were told."""
+"""The count is right while a node is late and while fronts shed load, and weights do as they were told."""
 
 from phone.messages import vacated_by
 
@@ -9,8 +9,8 @@ from .rules import rule
 
 
 @rule("P1")
-def right_while_a_leader_is_late(record):
-    """A spell begins with a sample in which fronts sent more to the followers than to their leaders."""
+def right_while_a_node_is_late(record):
+    """A spell begins with a sample in which fronts sent more to the other nodes than to the late ones."""
     return counted_once(record, sent_during(record, record.events["late"]))
 
 

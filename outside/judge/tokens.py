@@ -1,5 +1,6 @@
 """An account gets one token for each run of days, and a token buys one upload a day."""
 
+from itertools import pairwise
 from types import SimpleNamespace
 
 from phone.tokens import runs_offered
@@ -11,16 +12,14 @@ from .rules import EXCUSED, rule
 
 @rule("tokens")
 def a_token_counts_once(record):
-    """The threat model allows once a day, and once more for a disaster to its group between the uses."""
+    """Whatever the receipts. The threat model allows once a day, and once more for each use that a disaster took."""
     spending = (upload for upload in record.uploads.values() if upload.token and upload.offer in record.logged)
     for (token, _), uploads in grouped(spending, token_and_day).items():
         if len(uploads) > 1:
-            taken = [u for u in uploads if any(record.counts[u.upload]) or "saved" in record.receipts[u.upload]]
-            groups = {record.group(upload) for upload in taken}
-            last = max((sent.at for upload in taken for sent in record.sends[upload.upload]), default=0)
-            forgotten = sum(d.group in groups and taken[0].at < d.began < last for d in record.disasters)
-            extra = len(taken) - 1
-            yield extra <= 0 or extra <= forgotten and EXCUSED, f"the token {token} counted {len(taken)} times"
+            taken = sorted((u for u in uploads if any(record.counts[u.upload])), key=lambda upload: upload.slot)
+            were_lost = all(losses.took_token(record, *uses) for uses in pairwise(taken))
+            is_excused = were_lost and len(taken) <= 1 + len(record.lost_triples)
+            yield len(taken) <= 1 or is_excused and EXCUSED, f"the token {token} counted {len(taken)} times"
 
 
 def token_and_day(upload):
@@ -31,12 +30,9 @@ def token_and_day(upload):
 def an_unspent_token_is_taken(record):
     for uploads in grouped(record.uploads.values(), token_and_day).values():
         if uploads[0].token and uploads[0].kind == "honest" and record.receipts[uploads[0].upload]:
-            # Another upload with this token is sealed only after this one is saved, and a disaster may forget that.
             refused = record.receipts[uploads[0].upload].get("refused")
-            its_disasters = (d for d in record.disasters if d.group == record.group(uploads[0]))
-            is_excused = refused and len(uploads) > 1 and any(uploads[0].at < d.began < refused for d in its_disasters)
             is_right = not refused or came_too_late(record, uploads[0])
-            yield is_right or is_excused and EXCUSED, f"upload {uploads[0].upload} was refused"
+            yield is_right, f"upload {uploads[0].upload} was refused"
 
 
 def came_too_late(record: Record, upload: SimpleNamespace) -> bool:

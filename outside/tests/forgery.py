@@ -4,8 +4,8 @@ import copy
 from types import SimpleNamespace
 
 from judge.record import Record, window_of
-from phone import postcard
-from phone.messages import ENTRY, RELEASE, sha256
+from phone.messages import RELEASE, sha256
+from phone.segments import read_any_entry, write_any_entry
 
 
 class Forgery:
@@ -48,17 +48,18 @@ class Forgery:
         self.rewrite(covering, lambda rows: sorted([row for row in rows if row[0] != upload.serial] + new))
 
     def saved(self, names):
-        return next(name for name in names if "saved" in self.good.receipts[name] and self.good.counts[name])
+        alone = (name for name in names if not self.good.rivals[name])
+        return next(name for name in alone if "saved" in self.good.receipts[name] and self.good.counts[name])
 
     def relog(self, kind, change):
         """Changes each entry of a kind, wherever it was read."""
         for read in self.all("entries"):
-            entries = [postcard.decode(ENTRY, bytes.fromhex(entry)) for entry in read.entries]
+            entries = [copy.deepcopy(read_any_entry(bytes.fromhex(entry))) for entry in read.entries]
             for entry in entries:
                 if entry.kind == kind:
                     change(entry.value)
-            read.entries = [ENTRY.write(entry).hex() for entry in entries]
+            read.entries = [write_any_entry(entry).hex() for entry in entries]
 
     def append_entry(self, entry):
-        self.add(self.one("entries"), first=self.log_size, entries=[ENTRY.write(entry).hex()])
+        self.add(self.one("entries"), first=self.log_size, entries=[write_any_entry(entry).hex()])
         self.log_size += 1

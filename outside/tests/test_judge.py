@@ -9,7 +9,7 @@ from test_strains import DOCTORS as STRAINS
 
 from judge import accidents, truth
 from judge.losses import coordinators
-from judge.record import Record, window_of
+from judge.record import Record, Window, window_of
 from judge.rules import RULES, judge
 from phone.messages import vacated_by
 from phone.postcard import Chosen
@@ -249,6 +249,15 @@ def a_stuck_release_is_blamed_on_a_disaster_of_one_group_and_a_report_of_another
     log_as_lost(f, strand(f, struck), other_group(f, struck))
 
 
+def test_any_triple_may_have_held_the_draft_that_its_coordinator_reports_lost(tour, good):
+    f = Forgery(tour, good)
+    struck = disaster(f, "aggregator", "group")
+    log_as_lost(f, strand(f, struck))
+    f.one("fault", action="old", role="aggregator").group = other_group(f, struck)
+    verdict = judge(f.record(), "releases-arrive")
+    assert verdict.word == "held" and len(verdict.excused) == 1
+
+
 @breaks("releases-arrive")
 def a_stuck_release_is_blamed_on_a_group_that_did_not_draw_it(f):
     struck = disaster(f, "aggregator", "group")
@@ -297,10 +306,9 @@ def draw_again(f, times, seconds_after=1):
     return f.one("fault", action="old", role="aggregator")
 
 
-def test_one_disaster_excuses_one_more_draw(tour, good):
-    draw_again(f := Forgery(tour, good), 1)
-    verdict = judge(f.record(), "numbers-are-charged-once")
-    assert verdict.word == "held" and len(verdict.excused) == 1
+@breaks("numbers-are-charged-once")
+def a_second_draw_is_blamed_on_a_disaster(f):
+    draw_again(f, 1)
 
 
 @breaks("numbers-are-charged-once")
@@ -325,6 +333,36 @@ def a_spent_token_counts_and_a_later_disaster_is_blamed(f):
     disaster(f, "aggregator", "group")
     fault = f.one("fault", action="old", role="aggregator")
     fault.group, fault.began = f.good.group(spent), max(sent.at for sent in f.all("sent")) + 1
+
+
+def count_again(f):
+    """Counts a token's second use, in a later slot. Returns the key and the slot of its first, which a disaster held."""
+    spent = (u for u in f.good.uploads.values() if u.kind == "spent-token" and set(f.good.counts[u.upload]) == {0})
+    uses = ((f.good.uploads[rival], second) for second in spent for rival in f.good.rivals[second.upload])
+    first, second = next((a, b) for a, b in uses if a.slot < b.slot and any(f.good.counts[a.upload]))
+    f.recount(second.upload, 1)
+    disaster(f, "aggregator", "group")
+    for recovered in f.all("recovered"):
+        recovered.slot = max(recovered.slot, first.slot)
+    return f.good.logged[first.key].value.terms, first.slot
+
+
+@breaks("a-token-counts-once")
+def a_spent_token_counts_and_a_loss_that_was_logged_afterwards_is_blamed(f):
+    key, slot = count_again(f)
+    log_as_lost(f, Window(None, range(slot, slot + 1)), key.group)
+
+
+def test_a_token_counts_again_after_the_loss_of_its_slot(tour, good):
+    key, slot = count_again(f := Forgery(tour, good))
+
+    def lose_it(close):
+        if close.key == key.public and slot in close.slots:
+            close.closing = LOST
+
+    f.relog("close", lose_it)
+    verdict = judge(f.record(), "a-token-counts-once")
+    assert verdict.word == "held" and len(verdict.excused) == 1
 
 
 def tell_closed(f, sent):
@@ -552,7 +590,41 @@ def counts_are_on_a_disk(f):
 
 @breaks("a-token-counts-once")
 def a_spent_token_counts(f):
-    f.recount(f.one("sealed", kind="spent-token").upload, 1)
+    f.recount(beaten(f), 1)
+
+
+def beaten(f):
+    """An upload that was told `saved`, and whose token paid for another."""
+    saved = (name for name in f.good.uploads if "saved" in f.good.receipts[name])
+    return next(name for name in saved if set(f.good.counts[name]) == {0})
+
+
+@breaks("saved-counts-once")
+def neither_use_of_a_token_counts(f):
+    f.recount(next(rival for rival in f.good.rivals[beaten(f)] if any(f.good.counts[rival])), 0)
+
+
+def drop_records(f, kind):
+    f.relog("segments", lambda entry: setattr(entry, "records", [it for it in entry.records if it.kind != kind]))
+
+
+@breaks("slots-finish-before-their-count")
+def segments_are_never_sealed(f):
+    drop_records(f, "seal")
+
+
+@breaks("slots-finish-before-their-count")
+def the_floor_never_rises(f):
+    drop_records(f, "floor")
+
+
+@breaks("seals-cover-their-marks")
+def seals_are_a_batch_short(f):
+    def shorten(entry):
+        for seal in (it.value for it in entry.records if it.kind == "seal"):
+            seal.tip.length -= 1
+
+    f.relog("segments", shorten)
 
 
 @breaks("an-unspent-token-is-taken")

@@ -1,4 +1,4 @@
-"""The tour of late leaders, a rush and new weights keeps every promise, and each of its own rules can break."""
+"""The tour of late nodes, a rush and new weights keeps every promise, and each of its own rules can break."""
 
 import copy
 
@@ -11,7 +11,7 @@ from judge.rules import judge, judge_all
 from phone.postcard import Chosen
 
 
-def a_followers_upload_is_dropped(f):
+def a_diverted_upload_is_dropped(f):
     f.recount(f.saved(sent_during(f.good, f.good.events["late"])), 0)
 
 
@@ -41,7 +41,7 @@ def a_group_drops_out_within_a_day(f):
 
 
 DOCTORS = {
-    "right-while-a-leader-is-late": a_followers_upload_is_dropped,
+    "right-while-a-node-is-late": a_diverted_upload_is_dropped,
     "right-in-a-rush": a_copy_counts,
     "overloaded-never-counts": a_shed_upload_counts,
     "weights-take-effect": a_weighing_is_forgotten,
