@@ -336,7 +336,7 @@ def a_spent_token_counts_and_a_later_disaster_is_blamed(f):
 
 
 def count_again(f):
-    """Counts a token's second use, in a later slot. Returns the key and the slot of its first, which a disaster held."""
+    """Counts a token's use in a later slot. Returns the key and the slot of its first, which a disaster held."""
     spent = (u for u in f.good.uploads.values() if u.kind == "spent-token" and set(f.good.counts[u.upload]) == {0})
     uses = ((f.good.uploads[rival], second) for second in spent for rival in f.good.rivals[second.upload])
     first, second = next((a, b) for a, b in uses if a.slot < b.slot and any(f.good.counts[a.upload]))

@@ -1,3 +1,5 @@
+use std::cell::Cell;
+
 use protocol::{Hash, Header, PublicKey, Slot};
 use segment::{Ballot, Batch, BatchName, ProcessId, Section, SegmentId};
 
@@ -52,4 +54,24 @@ async fn another_batch_under_the_same_name_is_refused() {
     let (sealed, other) = (chain([(0, 5), (0, 5)]), chain([(0, 6)]));
     let refusal = read(&[other, sealed.clone()].concat(), &sealed[2], 5).await.unwrap_err();
     assert!(refusal.contains("not the one that its chain names"));
+}
+
+#[tokio::test]
+async fn stores_that_fail_are_asked_for_one_batch_until_they_answer() {
+    let stored = chain([(0, 5); 300]);
+    let mut chain = Chain::new(SEGMENT, stored[300].tip(), Slot(5));
+    let mut calls_for_the_next = async |is_answered: bool| {
+        let (calls, stored) = (&Cell::new(0), &stored);
+        let fetch = |name: BatchName| async move {
+            calls.set(calls.get() + 1);
+            tokio::task::yield_now().await;
+            is_answered.then(|| stored.iter().find(|it| it.name() == name).cloned()).ok_or("too slow".into())
+        };
+        while calls.get() == 0 && chain.next(fetch).await.is_ok() {}
+        calls.get()
+    };
+    let answered = [true; 8].into_iter().chain([false, false, true, true]);
+    for (is_answered, calls) in answered.zip([1, 2, 4, 8, 16, 32, 64, 64, 64, 1, 1, 2]) {
+        assert_eq!(calls_for_the_next(is_answered).await, calls);
+    }
 }
