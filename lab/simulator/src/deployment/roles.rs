@@ -74,8 +74,8 @@ impl Launcher for PretendingChip {
         platform::replace_file(Hash::of(binary).to_string(), binary)
     }
 
-    fn binary(&self, _: Hash) -> Option<Vec<u8>> {
-        None
+    fn binary(&self, build: Hash) -> Option<Vec<u8>> {
+        fs::read(build.to_string()).ok()
     }
 
     fn launch(&self, build: Hash) -> Result<UnixStream> {
