@@ -1,5 +1,7 @@
 # Simulating nodes
 
+This was first done on the line of work that ends at `6e780f4e`. [The last section](#brought-onto-the-main-line) says what it found once it was brought over.
+
 ## The problem
 Nodes could become the default only after 10,000 simulated schedules. The simulator could already run them, and 120 seeds had passed. That showed little, since real processes had meanwhile
 lost hours ([SG1](bug-sg1-hours-lost-after-single-restores.md)). A seed was also thought to cost 28 s, which made 78 core-hours.
@@ -78,5 +80,23 @@ Three more came from tests and from reading:
 - **A sealer waited for a store that had died after giving it the only copy**, since it listed the holders again. Any quorum may now confirm the copy instead.
 - **Stopping an idle enclave can delete a key that has just arrived.** We left this. A giver counts a copy only after the taker has described and saved it. Describing it marks the enclave as in use, saving fails once it has stopped, and the host has one thread.
 
-## What is still open
+## Where that line of work stopped
 With these fixes, a campaign from seed 20,000 was stopped after 470 seeds, all of which passed (`dev` profile). That is too few to show a rate below one in a thousand. Seed 11615's kind can recur. Seeds 1 to 10,000 have not been played since these fixes.
+
+## Brought onto the main line
+At `cf2a1749` the first 452 seeds to end all passed, and so did 47 of the 48 named tests. The other one found a loss that no drawn seed had.
+
+**A store was ready while something that it had confirmed had one copy.** A starting store waited for one mate's puts, and then copied that mate. But a put that the second mate had in hand could land on the first afterwards.
+If the writer's own disk was full, the only other confirmation was the lost disk's. Seed 4 of `stale-confirmation` lost a charged draft in this way.
+
+That round was written for this very fault, and had passed for a wrong reason. It waits 400 ms or more before it takes the second disk, and by then the store's next regular repair has usually made the copy.
+The round `hasty-restore` takes that disk at the instant when the first store is ready.
+
+| | Seeds of `hasty-restore` that lose acknowledged hours |
+|---|---|
+| Each mate is copied after its own puts | 3 of 12 |
+| Each is copied after every mate's puts | 0 of 24 |
+
+Waiting for every mate before copying any would be shorter. But a node that restarts beside a dead mate would then never repair itself from the live one. So it copies at once, and again when the last mate has answered.
+
+The optimised profile was left behind. It saves about 30% of a campaign, but costs a second build, and its seeds do not replay in the `dev` build that a debugger wants.
