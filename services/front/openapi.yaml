@@ -346,10 +346,7 @@ paths:
       operationId: exportReleases
       summary: A job's releases of one length, as one table
       description: |
-        The columns are `job_id`, `subtotal`, `release_start`, `release_end`, `hours_missed` and `caveats`; each dimension;
-        then `uploads` and each
-        counter, then each measure, all followed by their `_low` and `_high`; then `can_answer`, and `_at_least` for each
-        selected count; then `check_ins`, `denominator` and `base`, and each selected count `_per_1000`.
+        `docs/api.md` lists the columns, which depend on the job alone.
         Withheld cohorts and releases that are not out have no rows. A job that groups by `event_date` has rows for whole days.
         A name's table has the columns of all its jobs, and a row is empty in those that its own job lacks.
       parameters:
@@ -365,6 +362,7 @@ paths:
           in: query
           description: Only those that start before this slot
           schema: { $ref: "#/components/schemas/Slot" }
+        - { name: by, in: query, description: "The dimensions to keep, with commas between. Each release is added up over the others", schema: { type: string } }
       responses:
         "200":
           description: The table
@@ -748,11 +746,19 @@ components:
       type: object
       required: [job, slots, hours_missed, coverage, caveats, can_answer, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
       properties:
+        headline: { type: string, description: "One line: who answered, and the largest caveat with its size" }
+        limits:
+          type: array
+          description: The ranges of the columns that the job adds up. A value beyond one is taken as its nearer end
+          items:
+            type: object
+            required: [column, from, to, explanation]
+            properties: { column: { type: string }, from: { type: integer }, to: { type: integer }, explanation: { type: string } }
         explanations: { type: array, items: { type: string }, description: "What each of the caveats means, for people" }
         differences:
           description: >-
             With `compare`, each row of the second value less its like of the first: `labels` in the other dimensions, and
-            intervals in `estimates`, `measures` and `per_1000`. If either row lacks withheld cohorts, `shared` has the mean
+            intervals in `estimates`, `measures`, `rates` and `per_1000`. If either row lacks withheld cohorts, `shared` has the mean
             difference in `measures` over the `cohorts` that both have.
           type: array
           items: { type: object, required: [labels, estimates, measures, per_1000, lacks] }
@@ -939,8 +945,10 @@ components:
       properties:
         planned:
           type: object
-          required: [job, plan, sections]
+          required: [job, plan, sections, share_free, is_logged]
           properties:
+            share_free: { type: number, description: "Of what a phone allows all jobs together, once this job and those that measure it are logged" }
+            is_logged: { type: boolean, description: Whether this very job is logged already }
             job: { $ref: "#/components/schemas/Job" }
             plan: { $ref: "#/components/schemas/Plan" }
             sections:
@@ -1071,6 +1079,7 @@ components:
           type: array
           items: { allOf: [{ $ref: "#/components/schemas/Model" }, { $ref: "#/components/schemas/Offered" }] }
         jobs: { type: array, items: { $ref: "#/components/schemas/JobReport" } }
+        share_free: { type: number, description: "Of what a phone allows all jobs together, in the fullest hour that is still to come" }
         readers:
           description: Every build that any logged key names as a reader, whether or not an offer names the key
           type: array

@@ -33,7 +33,7 @@ function numbersIn({ columns, measures }, row) {
   return new Map([
     ...counts,
     ...measures.map(({ name }, at) => [name, marked(row.measures[at], at)]),
-    ...counts.slice(1).map(([name], at) => [unused(`${name}_per_1000`), row.per_1000[at]]),
+    ...counts.slice(1).map(([name], at) => [unused(`${name}_per_1000`), row.rates[at]]),
   ]);
 }
 
@@ -95,6 +95,10 @@ async function assertView(page, job, commands, { filter, models, count, by, chos
   assert.ok(drawn.length === values.length && values.every((it, at) => Math.abs(it - drawn[at]) < 1e-6), `${where}: ${drawn} is drawn for ${values}`);
 
   const rows = await cellsOf(page, ".breakdown");
+  const totals = await page.locator(".breakdown tfoot td").allTextContents();
+  assert.equal(totals.length > 0, rows.length > 0 && !(by in filter), where);
+  for (const [at, wanted] of series.entries()) if (totals.length > 0) assertCell(totals[at], chosen.find(wanted, count), `${where}, all`);
+  assert.equal(await page.locator(".headline").innerText(), chosen.whole.headline, where);
   const at = chosen.whole.dimensions.indexOf(by);
   const released = everyRow(chosen.whole).flatMap(({ labels }) => (at < labels.length ? [label(labels[at])] : []));
   for (const value of new Set(by in filter ? [filter[by]] : released)) {
@@ -126,7 +130,8 @@ function assertExported(names, lines, report) {
     const values = row.labels.map(label);
     const line = lines.find((cells) => report.dimensions.every((name, at) => cells[names.indexOf(name)] === (values[at] ?? "")));
     for (const [name, number] of numbersIn(report, row)) {
-      const cells = line.slice(names.indexOf(name));
+      const named = names.indexOf(name.replace(/_per_1000_?$/, `_per_1000_${report.per}`));
+      const cells = line.slice(named < 0 || report.measures.some((it) => it.name === name) ? names.indexOf(name) : named);
       const isSame = (it, at) => (number ? Math.abs(cells[at] - number[it]) <= 1e-6 : cells[at] === "");
       assert.ok(["value", "low", "high"].every(isSame), `${name} is not ${JSON.stringify(number)} in\n${names}\n${line}`);
     }
@@ -159,6 +164,7 @@ for (const job of process.env.JOBS.split(" ")) {
     await page.getByRole("button", { name: "Download CSV" }).click();
     const csv = await readFile(await (await saved).path(), "utf8");
     assert.equal(csv, tally("release", "export", job));
+    // Only the headline, which is last, has commas of its own.
     const [names, ...lines] = csv.trim().split(/\r?\n/).map((line) => line.split(","));
     const [column, when] = names.includes(DATE) ? [DATE, 10] : ["release_start", 13];
     for (const { start, whole } of commands) {

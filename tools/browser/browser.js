@@ -58,6 +58,13 @@ export async function open(page, job, choices = {}) {
   await page.locator(".chart svg").waitFor();
 }
 
+/** How far across the chart each of its points is, and each of those that its line goes through. */
+export const joinedPoints = (page) =>
+  page.locator(".chart svg").evaluate((plot) => [
+    [...plot.querySelectorAll(".point circle")].map((it) => Math.round(it.getAttribute("cx"))),
+    [...plot.querySelectorAll(".joined path")].flatMap((it) => (it.getAttribute("d") ?? "").match(/(?<=[ML])[\d.]+/g) ?? []).map(Math.round),
+  ]);
+
 /** Presses Tab until `control` has the keyboard. */
 export async function tabTo(page, control) {
   await control.waitFor();

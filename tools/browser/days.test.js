@@ -6,9 +6,9 @@ import { api, browse, inspect, link, origin, see } from "./browser.js";
 
 browse("a job by event_date is shown by the day of the event, and others for each 1,000 phone-days", async (page) => {
   await page.goto(link);
-  await see(page, "in each release, per 1,000 phone-days");
+  await see(page, /in each release, per 1,000 \w+ phone-days/);
   await page.goto(`${origin}/#/results/drawn?where.region=IN`);
-  await see(page, "on each day, per 1,000 phone-days");
+  await see(page, "on each day, per 1,000 region phone-days");
   await page.getByText("As a table").click();
   await see(page.getByRole("row", { name: /^8 Jan/ }), /400 (± \d+|\(\d+\sto\s[\d,]+\)), or 4000 /);
   await see(page.getByRole("row", { name: /^9 Jan/ }), /800 (± \d+|\(\d+\sto\s[\d,]+\)), or 8000 /);

@@ -79,7 +79,7 @@ browse("the numbers are the release's, side by side, and so is the CSV", async (
   const byModel = await api(`jobs/${id}/releases/${slots.start}/${slots.start + 24}?by=model_version`);
   const sum = byModel.rows.find(({ labels }) => labels[0].integer === 4).estimates[1];
   await see(page, `at least ${inWords(sum, "*")}`);
-  await see(page, /of phones \(.*\) can answer this job/);
+  await see(page, day.headline);
 
   const csv = await download(page);
   assert.match(csv, new RegExp(`,IN,4,[\\d,]+,${young.value},${young.low},${young.high},`, "m"));
@@ -175,7 +175,7 @@ browse("a job is planned as it is typed, and created with the keyboard alone", a
 
   const name = "<img src=x> 2";
   await page.getByLabel("Name").fill(name);
-  await sql.fill(good.replace("days = 28", "days = 14").replace("epsilon = 3", "epsilon = 1"));
+  await sql.fill(good.replace("days = 28", "days = 14").replace(/epsilon = [\d.]+/, "epsilon = 1"));
   await create.and(page.locator(":enabled")).waitFor();
   page.once("dialog", (dialog) => dialog.accept());
   await tabTo(page, create);

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 
-import { browse, inspect, link, origin, see } from "./browser.js";
+import { browse, inspect, joinedPoints, link, origin, see } from "./browser.js";
 
 const [START, HOURS] = [24 * 20_000, 28 * 24];
 const job = {
@@ -51,10 +51,10 @@ function presented(job, report, query) {
   const all = job.dimensions.map(({ column }) => column);
   const dimensions = all.filter((name) => query.get("by")?.split(",").includes(name) ?? true);
   const by = (names) => {
-    const rows = report.rows.map((row) => ({ per_1000: [], ...row, labels: row.labels.filter((_, at) => names.includes(all[at])) }));
+    const rows = report.rows.map((row) => ({ rates: [], ...row, labels: row.labels.filter((_, at) => names.includes(all[at])) }));
     return [...new Map(rows.toReversed().map((row) => [JSON.stringify(row.labels), row])).values()].toReversed();
   };
-  const difference = ({ labels }) => ({ labels, estimates: [around(0, 57), around(-4000, 139)], measures: [], per_1000: [], lacks: [], ...report.difference });
+  const difference = ({ labels }) => ({ labels, estimates: [around(0, 57), around(-4000, 139)], measures: [], rates: [], lacks: [], ...report.difference });
   const differences = query.has("compare") ? by(dimensions.filter((name) => name !== "model_version")).map(difference) : undefined;
   return { caveats: [], ...report, dimensions, rows: by(dimensions), differences };
 }
@@ -136,31 +136,36 @@ browse("an hourly estimate is the front's", async (page) => {
   const name = "warnings_per_hour_per_1000";
   await serve(page, hourly, (start) => ({ ...report(start), measures: [{ ...measures[0], name }], rows: [row(1, 3000), row(2, 1000)], withheld: 0 }));
   await page.goto(link);
-  await see(page, "what 1,000 phones saw in an hour");
+  await see(page, "warnings per hour per 1000 fleet phones");
+  await see(page, "divided by the whole fleet");
   await see(page.getByRole("row", { name: /^1 / }), /3000 \(2866\sto\s3134\)/);
 });
 
 browse("an outage shows as missing check-ins, and counts are charted for each 1,000", async (page) => {
   const covered = (start) => {
     const [check_ins, plain] = [Number(start) >= START + 6 * 109 ? 400_000 : 1_000_000, report(start)];
-    const rows = plain.rows.map((row) => ({ ...row, base: { value: check_ins }, per_1000: [around(5, 1)] }));
-    return { ...plain, rows, coverage: { check_ins, check_ins_before: 1_000_000, phone_days: null, denominator: "check_ins" } };
+    const rows = plain.rows.map((row) => ({ ...row, rates: [around(1000.375, 250.125)] }));
+    return { ...plain, rows, per: "check_ins", coverage: { check_ins, check_ins_before: 1_000_000, phone_days: null } };
   };
   await serve(page, job, covered);
   await page.goto(link);
   await see(page, "It is from 400,000 check-ins (600,000 or 60% fewer");
   await see(page.getByRole("heading", { name: /in each release/ }), "per 1,000 check-ins");
+  // Its interval decides how it is rounded, even if the division happens to come out even.
+  assert.match(await page.locator("details table").textContent(), /, or 1000 \(750\sto\s1251\) per 1,000/);
   await inspect(page, "outage");
 });
 
-browse("a partial release is marked, and one that missed every hour was not collected", async (page) => {
+browse("a release that missed hours is marked and not joined to the line, and one that missed every hour was not collected", async (page) => {
   const missed = { [START + 6 * 109]: { hours_missed: 4 }, [START + 6 * 110]: { hours_missed: 6, rows: [] } };
   await serve(page, job, (start) => ({ ...report(start), ...missed[start] }));
   await page.goto(link);
-  await see(page, "partial, 4 h");
+  await see(page, "missed, 4 h");
   assert.equal(await page.getByLabel("Release", { exact: true }).inputValue(), String(START + 6 * 109));
   await page.locator(".chart svg").waitFor();
   assert.equal(await page.locator(".chart .marked rect").count(), 1);
+  const [points, joined] = await joinedPoints(page);
+  assert.deepEqual(joined, points.filter((it) => it !== Math.max(...points)));
   await page.getByText("As a table").click();
   assert.equal(await page.locator("details .chip.marked").count(), 1);
   await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * 110));
@@ -176,6 +181,41 @@ browse("what the front says that a row lacks is marked, on whichever model it is
   await page.locator(".chart svg").waitFor();
   assert.equal(await page.locator(".chart .marked rect").count(), 48 - 3);
   await inspect(page, "outgrown");
+});
+
+browse("a release has its headline and its limits, and a partial row has the share that answered", async (page) => {
+  const [headline, explanation] = ["50.0% of 2000 check-ins answered.", "Limit: scan_ms runs from 0 to 5000."];
+  const marked = (row) => ({ ...row, partial: row.labels[1].name === "399.example" });
+  const answered = around(0.5, 0.01);
+  await serve(page, job, (start) => ({ ...report(start), headline, answered, limits: [{ explanation }], rows: report(start).rows.map(marked) }));
+  await page.goto(link);
+  for (const words of [headline, explanation]) await see(page, words);
+  await see(page.getByRole("row", { name: /^399\.example/ }), "50.0% answered");
+  assert.equal(await page.locator(".breakdown .chip.marked").count(), 2);
+});
+
+browse("no number is broken across lines, or runs out of its cell", async (page) => {
+  const wide = (row) => ({ ...row, estimates: [row.estimates[0], { value: 28_714_000, low: 25_010_000, high: 32_419_000, at_least: true }] });
+  await serve(page, job, (start) => ({ ...report(start), rows: report(start).rows.map(wide) }));
+  await page.goto(link);
+  await page.locator(".breakdown").waitFor();
+  for (const width of [700, 1024, 1440]) {
+    await page.setViewportSize({ width, height: 800 });
+    const broken = await page.locator(".breakdown td").evaluateAll((cells) =>
+      cells.flatMap((cell) =>
+        [...cell.querySelectorAll("strong, .aside")].flatMap(({ firstChild: text }) =>
+          [...text.data.matchAll(/[\d,]*\d/g)].flatMap(({ 0: digits, index }) => {
+            const range = new Range();
+            range.setStart(text, index);
+            range.setEnd(text, index + digits.length);
+            const [first, ...more] = range.getClientRects();
+            return more.length > 0 || first.right > cell.getBoundingClientRect().right ? [digits] : [];
+          }),
+        ),
+      ),
+    );
+    assert.deepEqual(broken, [], `at ${width} pixels`);
+  }
 });
 
 browse("each of a release's caveats is shown, in the front's words", async (page) => {
@@ -205,6 +245,8 @@ browse("a term's last week is marked if it is short", async (page) => {
   await see(page, "short, 24 h");
   await page.locator(".chart svg").waitFor();
   assert.deepEqual(await page.locator(".chart .mark text").allTextContents(), ["short"]);
+  const [points, joined] = await joinedPoints(page);
+  assert.deepEqual(joined, [points[0], points[0]]);
   await inspect(page, "short");
 });
 
@@ -272,23 +314,20 @@ browse("a rounded number keeps its decimals, though its interval has no width", 
   assert.match(await page.locator(".breakdown").innerText(), /\+0\.3 \(0\.3\sto\s0\.3\)/);
 });
 
-browse("rates with different denominators never share a chart", async (page) => {
+browse("a release whose phone-days are not measured has no rate, whichever release is chosen", async (page) => {
   const covered = (start) => {
-    const [denominator, value] = Number(start) >= START + 6 * 109 ? ["check_ins", 1_000_000] : ["phone_days", 100_000];
-    const plain = report(start);
-    return { ...plain, rows: plain.rows.map((row) => ({ ...row, base: { value }, per_1000: [around(1e8 / value, 10)] })), coverage: { check_ins: 1_000_000, denominator } };
-  };
-  const drawn = async (unit) => {
-    await see(page.getByRole("heading", { name: /in each release/ }), unit);
-    await page.locator(".chart svg").waitFor();
-    return page.locator(".chart .point circle").count();
+    const [plain, rates] = [report(start), Number(start) >= START + 6 * 109 ? [] : [around(1000, 10)]];
+    return { ...plain, per: "fleet_phone_days", rows: plain.rows.map((row) => ({ ...row, rates, per_1000: [around(100, 10)] })) };
   };
   await serve(page, job, covered);
   await page.goto(link);
-  assert.equal(await drawn("check-ins"), 2 * 2);
-  await see(page.locator(".legend"), "other denominator");
-  await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * 108));
-  assert.equal(await drawn("phone-days"), 2 * (48 - 3 - 2));
+  for (const release of [110, 108]) {
+    await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * release));
+    await page.locator('[aria-busy="false"] .chart svg').waitFor();
+    await see(page.getByRole("heading", { name: /in each release/ }), "per 1,000 fleet phone-days");
+    await see(page.locator(".legend"), "no estimate");
+    assert.equal(await page.locator(".chart .point circle").count(), 2 * (48 - 3 - 2));
+  }
 });
 
 browse("a lopsided interval is given by its two ends, and so is a difference of two", async (page) => {
@@ -349,7 +388,7 @@ browse("an open page sees that a release which was due is lost, though its job s
 });
 
 browse("a long job has its years, and one that renews itself has the cost of all its terms", async (page) => {
-  const long = { ...job, k: 100, max_cohorts: 1, slots: { start: START, end: START + 399 * 24 } };
+  const long = { ...job, name: "W".repeat(100), k: 100, max_cohorts: 1, slots: { start: START, end: START + 399 * 24 } };
   const jobs = [{ summary: { id: "large", name: "large", state: "running", renews: true }, job: long, running_cost: { epsilon: 0.39 } }];
   await page.route("**/api/transparency", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), jobs } }));
   await page.goto(link);
@@ -358,6 +397,7 @@ browse("a long job has its years, and one that renews itself has the cost of all
     await page.getByRole("link", { name, exact: true }).click();
     await page.getByRole("heading", { name, level: 1 }).waitFor();
     for (const words of ["4 Oct 2024 to 6 Nov 2025", "renews itself", "at most ε 0.39"]) await see(page, words);
+    await inspect(page, `long-name-${name}`);
   }
 });
 
@@ -373,7 +413,7 @@ browse("a job by event_date keeps its clauses, its due time, and its counts wher
     const query = new URL(route.request().url()).searchParams;
     const rows = ["android", "ios"].map((name) => ({ labels: [{ name }, { name: "2024-10-03" }], estimates: [around(500, 40), around(900, 98)], measures: [] }));
     const columns = ["uploads", "warnings"].map((name) => ({ name }));
-    const day = presented(byDay, { ...report(0), rows, columns, measures: [], hours_missed: 24, coverage: { denominator: "phone_days" } }, query);
+    const day = presented(byDay, { ...report(0), rows, columns, measures: [], hours_missed: 24, per: "fleet_phone_days" }, query);
     // A sum over any dimension has no clauses.
     return route.fulfill({ json: day.dimensions.length === 2 ? { ...day, rows: [day.rows[0]], left_out: [day.rows[1]] } : day });
   });
@@ -381,14 +421,14 @@ browse("a job by event_date keeps its clauses, its due time, and its counts wher
   await see(page, "leaves out 1 more row");
   assert.deepEqual(await page.locator(".result tbody th").allInnerTexts(), ["android"]);
   await page.locator(".chart .point circle").waitFor();
-  assert.equal(await page.getByText(/partial, \d+/).count(), 0);
+  assert.equal(await page.getByText(/missed, \d+/).count(), 0);
   await page.getByLabel("Release", { exact: true }).selectOption(String(START));
   await see(page, "at 6 Oct, 01:00 UTC");
 });
 
 browse("a trial does not call the cohorts that its clauses keep the largest", async (page) => {
   const rows = [{ labels: [{ name: "group" }], numbers: [{ released: around(0.1, 0), true: 0.1 }] }];
-  const json = { dimensions: ["sender"], columns: [{ name: "rounded", kind: "measure" }], rows, notes: [], cohorts_released: 4, cohorts_withheld: 0, cohorts_left_out: 3 };
+  const json = { dimensions: ["sender"], columns: [{ heading: "rounded", kind: "measure" }], rows, notes: [], cohorts_released: 4, cohorts_withheld: 0, cohorts_left_out: 3 };
   await page.route("**/api/sql/try", (route) => route.fulfill({ json }));
   await page.goto(link);
   await page.waitForURL(`${origin}/#/results`);

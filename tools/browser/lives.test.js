@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { setTimeout } from "node:timers/promises";
 
-import { PATIENCE_MS, api, browse, link, open, origin, see, tally } from "./browser.js";
+import { PATIENCE_MS, api, browse, joinedPoints, link, open, origin, see, tally } from "./browser.js";
 
 /** The first slot of 2030. */
 const START = 24 * 21_915;
@@ -55,10 +55,21 @@ on("first day", "a difference has the command's interval, and is stressed only i
 });
 
 on("first day", "a rate says so if its phone-days are the whole fleet's", async (page) => {
-  for (const [job, choices, isOfFleet] of [["platforms", { "where.platform": "ios" }, true], ["regions", { "where.region": "BR" }, false]]) {
+  for (const [job, choices, whose] of [["platforms", { "where.platform": "ios" }, "fleet"], ["regions", {}, "fleet"], ["regions", { "where.region": "BR" }, "region"]]) {
     await open(page, job, choices);
-    await see(title(page), "per 1,000 phone-days");
-    assert.equal((await page.locator(".legend").innerText()).includes("phone-days of the whole fleet"), isOfFleet, job);
+    await see(title(page), `per 1,000 ${whose} phone-days`);
+    assert.equal((await page.locator(".legend").innerText()).includes("divided by the whole fleet"), whose === "fleet", job);
+  }
+});
+
+on("first day", "a release says who answered, and a region's row has its own phone-days", async (page) => {
+  const { headline, rows } = await api(`jobs/regions/releases/${START}/${START + 24}`);
+  assert.match(headline, /^100\.0% of 30 check-ins answered\./);
+  await open(page, "regions", { count: "n_per_1000" });
+  await see(page, headline);
+  await see(page, "n per 1,000 region phone-days by region");
+  for (const { labels, phone_days: days } of rows) {
+    assert.equal(await rowOf(page, labels[0].name).getByRole("cell").last().innerText(), String(Math.round(days.value)));
   }
 });
 
@@ -170,23 +181,31 @@ on("last day", "a job that renews itself says so, with the cost of all its terms
   }
 });
 
-on("last day", "once coverage is retired, rates by the check-in share no chart with rates by the phone-day", async (page) => {
-  for (const [day, unit, count] of [[1, "phone-days", 4], [4, "check-ins", 1]]) {
+on("last day", "once coverage is retired, a rate by the phone-day has no point, and none by the check-in takes its place", async (page) => {
+  for (const day of [1, 4]) {
     await open(page, "regions", { "where.region": "BR", at: START + 24 * day });
-    await see(title(page), `per 1,000 ${unit}`);
-    await see(page.locator(".legend"), "other denominator");
+    await see(title(page), "per 1,000 region phone-days");
+    await see(page.locator(".legend"), "no estimate");
     const points = await charted(page);
-    assert.deepEqual(points, Array(count).fill(points[0]), unit);
+    assert.deepEqual(points, Array(4).fill(points[0]));
   }
 });
 
 on("last day", "a job by event_date keeps the days before it was retired, beside those of another question", async (page) => {
   await open(page, "dated", { at: START - 24 });
-  await see(title(page), "per 1,000 phone-days");
+  await see(title(page), "per 1,000 fleet phone-days");
   assert.deepEqual((await charted(page)).slice(0, 2), [700, 700]);
   await see(page.locator(".legend"), "another job’s");
   await page.getByText("As a table").click();
-  assert.doesNotMatch(await page.locator("main").innerText(), /partial, \d|could not be loaded/);
+  assert.doesNotMatch(await page.locator("main").innerText(), /missed, \d|could not be loaded/);
+});
+
+on("last day", "the day on which it was retired is not joined to the line", async (page) => {
+  await open(page, "dated", { at: START - 24, count: "n" });
+  await see(page.locator(".legend"), "not joined to the line");
+  const [points, joined] = await joinedPoints(page);
+  assert.deepEqual(joined.slice(0, 2), points.slice(0, 2));
+  assert.ok(points.length > 2 && !joined.includes(points[2]), `${joined} of ${points}`);
 });
 
 on("last day", "a link keeps its release, though over 48 have come since", async (page) => {

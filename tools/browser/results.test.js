@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { writeFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 import { setTimeout } from "node:timers/promises";
 
@@ -28,7 +28,8 @@ browse("every heading and control says what the numbers below it are", async (pa
   await open(page, "rates");
   await page.getByLabel("Show").selectOption({ label: "n per 1,000 check-ins" });
   await see(page.getByRole("heading", { name: /in each release/ }), "n per 1,000 check-ins");
-  await see(page, "check-ins of the whole fleet");
+  await see(page, "divided by the whole fleet");
+  await see(page, "Both models are divided by the same phones");
 
   await open(page, "top", { count: "n_per_1000", "where.region": "ID" });
   assert.deepEqual(await page.locator(".breakdown tbody th").allInnerTexts(), ["ID"]);
@@ -42,18 +43,61 @@ browse("every heading and control says what the numbers below it are", async (pa
   }
 });
 
+browse("a table ends with the chart's total, and that can be downloaded", async (page) => {
+  await open(page, "counts", { count: "n", model: "3", against: "" });
+  const charted = await page.locator("details tbody tr").nth(1).locator("td").textContent();
+  assert.equal(await page.locator(".breakdown tfoot td").textContent(), charted);
+  await see(page, "“All” is of the chart’s cohorts together");
+  const saved = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Download totals" }).click();
+  const csv = await readFile(await (await saved).path(), "utf8");
+  assert.equal(csv, tally("release", "export", "counts", "--by", "model_version"));
+  assert.match(csv, /,caveats,model_version,uploads,.*,3,150,150,150,150,150,150,/s);
+});
+
+browse("numbers stay dimmed until they are of the filter above them, however late the answers come", async (page) => {
+  await open(page, "counts", { count: "n" });
+  const [region, held] = [page.getByLabel("region", { exact: true }), []];
+  const state = () =>
+    page.locator("[aria-busy]").evaluate((body) => [body.ariaBusy, [...body.querySelectorAll(".breakdown tbody th")].map((it) => it.textContent)]);
+  const [, all] = await state();
+  // Each choice begins by asking for the list of releases.
+  await page.route("**/api/jobs/counts/releases?*", (route) => held.push(route));
+  for (const name of ["IN", "ID", "BR"]) await region.selectOption(name);
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  while (held.length < 3) await setTimeout(20, null, { signal });
+  await Promise.all([page.waitForEvent("requestfailed"), held[0].abort()]);
+  await Promise.all([page.waitForResponse("**/held-back/*"), held[1].continue()]);
+  // The page has dealt with both by the time that it next asks for news.
+  await page.waitForResponse("**/api/schema");
+  assert.deepEqual([await state(), await region.inputValue(), await page.getByRole("alert").count()], [["true", all], "BR", 0]);
+  await page.unroute("**/api/jobs/counts/releases?*");
+  await page.locator('[aria-busy="false"]').waitFor();
+  assert.deepEqual([await state(), await region.inputValue()], [["false", ["BR"]], "BR"]);
+});
+
 browse("a page that is open says that its job is retired, and the job still has its last release to come", async (page) => {
   await open(page, "top");
   await page.getByText("As a table").click();
-  await page.getByLabel("Show").focus();
   tally("job", "retire", "top");
   await see(page, "It is retired.");
+  assert.equal(await page.locator(":focus").innerText(), "As a table");
   assert.equal(await page.locator("details[open] table").count(), 1);
   // The public record is made afresh only now and then.
   const signal = AbortSignal.timeout(PATIENCE_MS);
   while (!(await api("transparency")).jobs.some(({ summary }) => summary.state === "retired")) await setTimeout(200, null, { signal });
   await page.goto(`${origin}/#/jobs`);
   await see(rowOf(page, /^top/), /^in \d|^any moment now/);
+});
+
+browse("the list of other jobs closes on Escape, and on a click elsewhere", async (page) => {
+  await open(page, "counts");
+  for (const dismiss of [() => page.keyboard.press("Escape"), () => page.locator("main h1").click()]) {
+    await page.getByText("Other jobs", { exact: true }).click();
+    await page.getByRole("link", { name: "rollup" }).waitFor();
+    await dismiss();
+    assert.equal(await page.locator(".menu[open]").count(), 0);
+  }
 });
 
 browse("the command that Transparency gives passes an honest log", async (page) => {

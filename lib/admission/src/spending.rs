@@ -3,7 +3,10 @@
 //! These figures are for people: fronts show them to engineers, and auditors work them out for themselves. No
 //! promise rests on them, since each phone's meter decides what it sends. The unit is one installation of the app.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use phone::Limits;
 use privacy::{Budget, Calibration, Fraction, METER_DAYS};
@@ -178,6 +181,21 @@ pub fn together<'a>(jobs: impl IntoIterator<Item = &'a Job>) -> Together {
         f64::max(reserved / limits.max_rho(), sums.loss.delta / (limits.max_daily_delta * PERIOD));
     let epsilon = if share_of_limit > 1.0 { epsilon_reserved.max(loss.epsilon) } else { loss.epsilon };
     Together { loss: Loss { epsilon, ..loss }, epsilon_reserved, share_of_limit }
+}
+
+/// The share of what a phone allows all jobs together that `jobs` leave free, in the fullest hour of `period`. Those that are
+/// `renewing` go on for ever.
+pub fn share_free(jobs: &[Arc<CheckedJob>], renewing: &[Arc<CheckedJob>], period: Slots) -> f64 {
+    let limits = Limits::default();
+    let reserved = |job: &Arc<CheckedJob>| {
+        let end = if renewing.iter().any(|it| it.id() == job.id()) { Slot(u32::MAX) } else { job.slots.end };
+        limits.would_accept(job, []).is_ok().then(|| (Slots { end, ..job.slots }, limits.share_of_day(job)))
+    };
+    let reserved = Vec::from_iter(jobs.iter().filter_map(reserved));
+    // The sum rises only where a job starts.
+    let peaks = reserved.iter().map(|(slots, _)| slots.start.max(period.start)).filter(|it| period.contains(*it));
+    let taken = |slot| reserved.iter().filter(|it| it.0.contains(slot)).map(|it| it.1).sum::<f64>();
+    (1.0 - peaks.map(taken).fold(0.0, f64::max)).max(0.0)
 }
 
 fn days_until(last: Day, days: u32) -> Slots {

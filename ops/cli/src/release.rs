@@ -7,7 +7,7 @@ use std::io::{ErrorKind, IsTerminal, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
 use front::api::{
-    self, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedJob, VerifiedRelease,
+    self, ExportQuery, Presented, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedJob, VerifiedRelease,
     VerifyingClient,
 };
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
@@ -92,6 +92,9 @@ pub struct Export {
     format: api::Format,
     #[command(flatten)]
     range: Range,
+    /// Keep only these of the columns that the job groups by, and add up each release over the others
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', num_args = 0..=1)]
+    by: Option<Vec<String>>,
     #[command(flatten)]
     target: Target,
 }
@@ -204,7 +207,7 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
             let text = format!("{title}\n\n{table}\n{lines}{note}\njob        {id}\n{asked}\n");
             return print(harmless(&text).as_bytes());
         }
-        Format::Json => return output::json(&report),
+        Format::Json => return output::json(&Presented::of(job, report)),
         Format::Raw => return print_binary(&raw),
         Format::Csv => api::Format::Csv,
         Format::Jsonl => api::Format::JsonLines,
@@ -234,7 +237,7 @@ async fn sum(Sum { job, range, by, compare, json, target }: Sum) -> Result<()> {
     )
     .await?;
     if json {
-        return output::json(&report);
+        return output::json(&Presented::of(&releases[0].0, report));
     }
     let (job, count) = (&releases[0].0, releases.len());
     let title = format!("{}, {}: the sum of {count} release(s)", one_line(&job.name), period(report.slots));
@@ -245,16 +248,17 @@ async fn sum(Sum { job, range, by, compare, json, target }: Sum) -> Result<()> {
         }
         None => "A count is also a lower bound if its cohort was withheld from any of the releases.",
     };
-    print(harmless(&format!("{title}\n\n{table}\n{lacking}\n\n{}\n", job::definition(job))).as_bytes())
+    let limits: String = words::limits(job).map(|it| one_line(&it) + "\n").collect();
+    print(harmless(&format!("{title}\n\n{table}\n{limits}{lacking}\n\n{}\n", job::definition(job))).as_bytes())
 }
 
-async fn export(Export { job, format, range, target }: Export) -> Result<()> {
+async fn export(Export { job, format, range, by, target }: Export) -> Result<()> {
     let client = target.client(Role::Reader)?;
     let series = job::find(&client, &job).await?;
     let mut job = client.job(&series).await?;
     let selection = Selection::from(range);
     let verifying = target.verifying_client().await?;
-    let (table, out) = verifying.export(&series, selection).await?;
+    let (table, out) = verifying.export(&series, ExportQuery { selection, by }).await?;
     print_file(&table.write(format), format)?;
     warn_if_held_back(&target, &verifying, &series, out.iter().map(|it| (it.job, it.slots.end)).collect())
         .await?;

@@ -51,8 +51,25 @@ export function select(id, options, chosen, choose) {
   return h("select", { id, onchange: (event) => choose(event.target.value) }, options.map(option));
 }
 
+/** A list that unfolds below a button, and folds again on Escape or a click elsewhere, until `signal` ends that. */
+export function menu(words, items, signal) {
+  const button = h("summary", { class: "button" }, words);
+  const whole = h("details", { class: "menu" }, button, h("ul", {}, items));
+  const onClick = ({ target }) => {
+    whole.open &&= whole.contains(target);
+  };
+  const onKey = ({ key }) => {
+    if (key !== "Escape" || !whole.open) return;
+    whole.open = false;
+    button.focus();
+  };
+  addEventListener("click", onClick, { signal });
+  addEventListener("keydown", onKey, { signal });
+  return whole;
+}
+
 /** On a narrow screen each row becomes a block, in which every cell names its column. */
-export function table(columns, rows) {
+export function table(columns, rows, lastRow) {
   const cell = (contents, at) =>
     at === 0 ? h("th", { scope: "row" }, contents) : h("td", { "data-column": columns[at] }, h("div", {}, contents));
   return h(
@@ -72,6 +89,7 @@ export function table(columns, rows) {
       {},
       rows.map((row) => h("tr", {}, row.map(cell))),
     ),
+    lastRow && h("tfoot", {}, h("tr", {}, lastRow.map(cell))),
   );
 }
 

@@ -10,14 +10,14 @@ export const stateBadge = ({ state }) => badge(TONES[state] ?? "plain", state);
 /** The job of a report, with the measures that the front works out for it. */
 export const jobOf = ({ job, measures = [] }) => ({ ...job, measures });
 
-export function budget({ spending }) {
+export function budget({ spending, state }) {
   if (!spending) return badge("bad", "no noise");
   const { epsilon_spent: spent, epsilon_left: left, budget: whole } = spending;
   return h(
     "div",
     { class: "budget" },
     h("div", { class: "meter" }, h("i", { style: `width: ${(100 * spent) / whole.epsilon}%` })),
-    h("span", { class: "aside" }, `ε ${number(spent)} spent, ${number(left)} left`),
+    h("span", { class: "aside" }, `ε ${number(spent)} spent${["retired", "ended"].includes(state) ? "" : `, ${number(left)} left`}`),
   );
 }
 

@@ -4,7 +4,7 @@ import { aside, h, table } from "./dom.js";
 import { beyondBounds, chip, figures, markChip } from "./results/states.js";
 import { label, number, spaced } from "./words.js";
 
-export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered, cohorts_released: released, cohorts_withheld: withheld, cohorts_left_out: leftOut }) {
+export function trial({ headline, dimensions, columns, rows, notes, is_ordered: isOrdered, cohorts_released: released, cohorts_withheld: withheld, cohorts_left_out: leftOut }) {
   const [cohorts, whose] = leftOut > 0 ? [released - leftOut, " that the job’s clauses keep"] : [released + withheld, ""];
   const cells = ({ labels, numbers, is_withheld: isWithheld, beyond_bounds: beyond }) => [
     [
@@ -13,10 +13,11 @@ export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered,
     ],
     ...columns.flatMap(({ kind }, at) => pair(kind, numbers[at], isWithheld)),
   ];
-  const headings = columns.flatMap(({ name }) => [spaced(name), `true ${spaced(name)}`]);
+  const headings = columns.flatMap(({ heading }) => [spaced(heading), `true ${spaced(heading)}`]);
   return [
     rows.length > 0 && table([dimensions.map(spaced).join(" · ") || "Cohort", ...headings], rows.map(cells)),
     rows.length < cohorts && aside(`These are the ${isOrdered ? "first" : "largest"} ${rows.length} of ${number(cohorts)} cohorts${whose}.`),
+    h("p", { class: "headline" }, headline),
     aside(notes.join(" ")),
   ];
 }
@@ -24,7 +25,7 @@ export function trial({ dimensions, columns, rows, notes, is_ordered: isOrdered,
 /** What was released, and the truth to as many decimals. */
 function pair(kind, { released, at_least: atLeast, true: truth }, isWithheld) {
   const { value, low, high } = released ?? { value: truth, low: truth, high: 1.1 * truth };
-  const look = { low, high, isCount: kind === "count", isRate: kind === "rate" };
+  const look = { low, high, isCount: kind === "count", isRate: kind === "rate", mayBeRounded: true };
   const [[figure, interval], [exact]] = [figures({ ...look, value, atLeast }), figures({ ...look, value: truth })];
   return [
     released

@@ -19,6 +19,14 @@ export const list = (items, type = "conjunction") => new Intl.ListFormat("en-GB"
 
 export const spaced = (name) => name.replaceAll("_", " ");
 
+const DENOMINATORS = { region_phone_days: "region phone-days", fleet_phone_days: "fleet phone-days", check_ins: "check-ins" };
+
+/** What a report's rates are `per`. */
+export const perThousand = (per) => `per 1,000 ${DENOMINATORS[per]}`;
+
+/** An estimate for each hour is divided by all the fleet's phones, whatever its cohort. */
+export const measureName = ({ name, hourly }) => spaced(name) + (hourly ? " fleet phones" : "");
+
 export const short = (hash) => hash.slice(0, 12);
 
 /** Anything can be logged, and `Date` throws on a time beyond its calendar. */

@@ -7,10 +7,15 @@ mod client;
 mod comparison;
 mod console;
 mod export;
+mod headline;
+mod limits;
 mod lists;
+mod names;
 mod presented;
 mod prometheus;
 mod selection;
+#[cfg(test)]
+mod tests;
 mod verified_log;
 mod verifying;
 
@@ -40,10 +45,13 @@ pub use comparison::Difference;
 pub use configuration::Role;
 pub use console::*;
 pub use export::{Export, Format, Table};
+pub use headline::{Headline, SizedCaveat, percent};
+pub use limits::Limit;
 pub use lists::move_long_lists_out;
+pub use names::full_name;
 pub use presented::{Presented, PresentedSummary};
 pub(crate) use prometheus::Samples;
-pub use selection::{RELEASES_ON_A_PAGE, Selection, SumQuery, page_start, summed_by};
+pub use selection::{ExportQuery, RELEASES_ON_A_PAGE, Selection, SumQuery, page_start, summed_by};
 pub use verified_log::VerifiedLog;
 pub use verifying::{UnknownShare, VerifiedJob, VerifiedRelease, VerifyingClient, looks_like_id};
 

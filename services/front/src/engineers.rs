@@ -5,6 +5,7 @@ mod clauses;
 pub(crate) mod coverage;
 mod create;
 mod export;
+mod free;
 mod gaps;
 mod health;
 pub(crate) mod held_back;

@@ -3,13 +3,13 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use anyhow::{Context, Result};
-use front::api::{LabelledRow, ReleaseReport, label_rows};
+use front::api::{LabelledRow, Limit, ReleaseReport, full_name, label_rows};
 use protocol::{CohortKey, Hash, Row};
 use query::{
     Caveat, Interval, Released, Total,
     days::{self, ByDay},
 };
-use question::{Formula, Notes, Value};
+use question::{Formula, Notes, Term, Value};
 use serde::Serialize;
 
 use super::{
@@ -25,6 +25,8 @@ const MAX_WITHHELD_ROWS: usize = 100;
 #[derive(Serialize)]
 pub struct Report {
     pub name: String,
+    /// Who answered, and the largest caveat.
+    pub headline: String,
     pub source: Source,
     /// How many times each phone was counted. The noise and the thresholds are never scaled.
     pub scale: f64,
@@ -74,6 +76,8 @@ pub enum Source {
 #[derive(Serialize)]
 pub struct Column {
     pub name: String,
+    /// The same, with any denominator that the name leaves out.
+    pub heading: String,
     pub kind: Kind,
 }
 
@@ -116,10 +120,13 @@ pub struct Number {
     pub truth: Option<f64>,
 }
 
-/// What became of one column's true total. The four shares add up to 1, unless that total is 0.
+/// What became of one count's true total. The four shares add up to 1, unless that total is 0.
 #[derive(Serialize)]
 pub struct Shares {
     pub column: String,
+    /// Whether that is a measure, so that the total is of the rows from which it is worked out.
+    #[serde(skip)]
+    pub is_measure: bool,
     pub released: f64,
     pub cut_by_bounds: f64,
     pub held_back_by_meters: f64,
@@ -151,7 +158,10 @@ impl Report {
             label_rows(&trial.job, &trial.domains, &outcome.release, shown, Hash::default(), context.clone())
                 .context("the release does not fit its job")
         };
-        let (labelled, notes) = (label(&outcome.release.rows)?, Notes::of(&trial.job));
+        let (mut labelled, notes) = (label(&outcome.release.rows)?, Notes::of(&trial.job));
+        // Here every phone answers, with the job's own schema.
+        labelled.answered = Some(query::coverage::ALL);
+        labelled.caveats.retain(|it| ![Caveat::OlderApps, Caveat::MayBeOutgrown].contains(it));
         // A withheld cohort goes through it only to be named. It has no numbers by which it could pass a clause.
         let listed = withheld.iter().take(if notes.leaves_rows_out() { 0 } else { MAX_WITHHELD_ROWS });
         let blank = |cohort: &CohortKey| Row { cohort: *cohort, values: vec![0; trial.job.columns()] };
@@ -167,26 +177,35 @@ impl Report {
         };
         let rows = keyed.into_iter().map(cohort).collect();
 
-        let counts = selected_counts(&labelled).map(|at| (&labelled.columns[at].name, Kind::Count));
-        let measures = labelled
-            .measures
-            .iter()
-            .map(|it| (&it.name, if it.formula.is_rate() { Kind::Rate } else { Kind::Measure }));
+        let counts = selected_counts(&labelled).map(|at| &labelled.columns[at].name);
+        let counts = counts.map(|name| Column { name: name.clone(), heading: name.clone(), kind: Kind::Count });
+        let measures = labelled.measures.iter().map(|it| Column {
+            name: it.name.clone(),
+            heading: full_name(it),
+            kind: if it.formula.is_rate() { Kind::Rate } else { Kind::Measure },
+        });
+        let shares = Shares::of(trial, &uploads, &outcome, &labelled);
+        let headline = labelled.headline_given(|caveat| match caveat {
+            Caveat::Bounded => Some(shares.cut_by_bounds),
+            Caveat::MayHoldBack => Some(shares.held_back_by_meters),
+            _ => None,
+        });
         let mut report = Self {
             name: trial.job.name.clone(),
+            headline: headline.to_string(),
             source,
             scale,
             hours: uploads.release.len(),
             day: (uploads.release.end.0 - trial.job.slots.start.0).div_ceil(24),
             threshold: labelled.threshold,
             dimensions: labelled.dimensions.clone(),
-            columns: counts.chain(measures).map(|(name, kind)| Column { name: name.clone(), kind }).collect(),
+            columns: counts.chain(measures).collect(),
             rows,
             is_ordered: labelled.is_ordered,
             cohorts_released: released.len(),
             cohorts_withheld: withheld.len(),
             cohorts_left_out: labelled.left_out.len(),
-            shares: Shares::of(trial, &uploads, &outcome, &labelled),
+            shares,
             has_bounds: trial.question.sample.is_none(),
             by_day: ByDay::of(&trial.job),
             notes: Vec::new(),
@@ -195,6 +214,7 @@ impl Report {
             report.sort_by_size();
         }
         report.notes = words::notes(&report);
+        report.notes.extend(Limit::of(&trial.job).iter().map(Limit::explanation));
         report.spell_out_domains();
         report.date_as_in_file();
         // Only a count can say "at least".
@@ -260,8 +280,7 @@ impl Cohort {
         let counts = selected_counts(release)
             .map(|at| ((Some(row.estimates[at].interval()), Some(truth[at])), row.estimates[at].at_least));
         let exact: Vec<_> = truth.iter().map(|&value| Total { value, variance: 0.0, cap: 0.0 }).collect();
-        let true_measure = |name: &str| {
-            let at = notes.measures.iter().position(|it| it.name == name)?;
+        let true_measure = |at: usize| {
             match &notes.measures[at].formula {
                 Formula::Percentile { quantile, .. } => uploads.true_percentile(key, at, *quantile),
                 // An estimate would keep within the bounds.
@@ -278,12 +297,12 @@ impl Cohort {
             dimensions: &release.dimensions,
             labels: &row.labels,
             count: &|at| truth.get(at).copied().map(Interval::exactly),
-            measure: &|name| true_measure(name).map(Interval::exactly),
+            measure: &|name| true_measure(notes.measures.iter().position(|it| it.name == name)?).map(Interval::exactly),
         };
         let measures =
             row.measures.iter().copied().zip(release.measures.iter().map(|it| match &it.formula {
                 Formula::Arithmetic(term) => true_row.work_out(term).map(|it| it.value),
-                _ => true_measure(&it.name),
+                formula => true_measure(notes.measures.iter().position(|it| it.formula == *formula)?),
             }));
         let measures = measures.zip((0..).map(|at| row.measures_at_least.contains(&at)));
         let number = |((released, truth), at_least): ((Option<_>, _), bool)| {
@@ -303,23 +322,48 @@ impl Cohort {
 }
 
 impl Shares {
-    /// Of the first count that the job selects, or else of its uploads.
     fn of(trial: &TrialJob, uploads: &Uploads, outcome: &Outcome, labelled: &ReleaseReport) -> Self {
-        let column = selected_counts(labelled).next().unwrap_or(0);
+        let (column, is_measure, places) = Self::subject(labelled, &Notes::of(&trial.job));
+        let total = |sums: &[f64]| places.iter().map(|at| sums[*at]).sum::<f64>();
         let truth = uploads.truth.iter().filter(|(cohort, _)| !trial.is_subtotal(**cohort));
-        let truth = truth.map(|(_, sums)| sums[column]).sum::<f64>();
+        let truth = truth.map(|(_, sums)| total(sums)).sum::<f64>();
         let released = outcome.before_noise.iter().filter(|(cohort, _)| !trial.is_subtotal(*cohort));
-        let released = released.map(|(_, totals)| totals[column]).sum::<f64>();
-        let (within_bounds, sent) = (uploads.within_bounds[column], uploads.sent[column]);
+        let released = released.map(|(_, totals)| total(totals)).sum::<f64>();
+        let (within_bounds, sent) = (total(&uploads.within_bounds), total(&uploads.sent));
         // Sums of fractions that should be equal can differ in their last bits.
         let share = |part: f64| part.max(0.0) / truth.max(1.0);
         Self {
-            column: labelled.columns[column].name.clone(),
+            column,
+            is_measure,
             released: share(released),
             cut_by_bounds: share(truth - within_bounds),
             held_back_by_meters: share(within_bounds - sent),
             in_withheld_cohorts: share(sent - released),
         }
+    }
+
+    /// What the shares are of: the first count that the job selects, or else the counts behind its first measure. `uploads` is
+    /// the last resort, since a phone that draws one of its cohorts makes up for the others in every count but that.
+    fn subject(labelled: &ReleaseReport, notes: &Notes) -> (String, bool, Vec<usize>) {
+        let count = |at: usize| (labelled.columns[at].name.clone(), false, vec![at]);
+        let measure = || {
+            let first = labelled.measures.first()?;
+            Some((first.name.clone(), true, counts_behind(&first.formula, notes)?))
+        };
+        selected_counts(labelled).next().map(count).or_else(measure).unwrap_or_else(|| count(0))
+    }
+}
+
+/// The places of the counts that together have all the rows from which `formula` is worked out, or its first operand is.
+fn counts_behind(formula: &Formula, notes: &Notes) -> Option<Vec<usize>> {
+    match formula {
+        Formula::Ratio { denominator: at, .. } | Formula::Hourly { column: at, .. } => Some(vec![*at]),
+        Formula::Percentile { buckets, .. } => Some(buckets.clone()),
+        Formula::Arithmetic(term) => term.nodes().into_iter().find_map(|operand| match operand {
+            Term::Count(at @ 1..) => Some(vec![*at]),
+            Term::Measure(name) => counts_behind(&notes.measures.iter().find(|it| it.name == *name)?.formula, notes),
+            _ => None,
+        }),
     }
 }
 

@@ -14,7 +14,7 @@ pub const PER_HOUR_FROM_A_FILE: &str = "Do not rely on the columns per hour. The
 
 pub fn describe(report: &Report) -> String {
     let Report { dimensions, columns, rows, cohorts_released, cohorts_withheld, .. } = report;
-    let headings = columns.iter().flat_map(|column| [column.name.clone(), "true".into()]);
+    let headings = columns.iter().flat_map(|column| [column.heading.clone(), "true".into()]);
     let is_any_beyond = rows.iter().any(|row| row.beyond_bounds.is_some());
     let headings = headings.chain(is_any_beyond.then(|| "beyond_bounds".into()));
     let line = |cohort: &Cohort| {
@@ -37,7 +37,7 @@ pub fn describe(report: &Report) -> String {
         let which = if report.is_ordered { "first" } else { "largest" };
         text += &format!("\n(the {which} {} of {} cohorts{whose})", rows.len(), HumanCount(cohorts as u64));
     }
-    format!("{text}\n\n{}", report.notes.join("\n"))
+    format!("{text}\n\n{}\n{}", report.headline, report.notes.join("\n"))
 }
 
 /// What was released, and the truth.
@@ -68,7 +68,7 @@ pub fn notes(report: &Report) -> Vec<String> {
         "Each released number has a 95% interval. The true one beside it has no bounds, meter or noise."
             .into(),
     );
-    let Shares { column, released, cut_by_bounds, held_back_by_meters, in_withheld_cohorts } = &report.shares;
+    let Shares { column, is_measure, released, cut_by_bounds, held_back_by_meters, in_withheld_cohorts } = &report.shares;
     if report.cohorts_released + report.cohorts_withheld == 0 {
         notes.push("No event matched the job, so the release is empty.".into());
         return notes;
@@ -76,8 +76,9 @@ pub fn notes(report: &Report) -> Vec<String> {
     let [released, cut, held_back, withheld] =
         [released, cut_by_bounds, held_back_by_meters, in_withheld_cohorts]
             .map(|share| format!("{:.1}%", 100.0 * share));
+    let total = if *is_measure { "the true total behind" } else { "the true total of" };
     notes.push(format!(
-        "{released} of the true total of {column} was released. The bounds on each phone cut {cut}, and phones' privacy \
+        "{released} of {total} {column} was released. The bounds on each phone cut {cut}, and phones' privacy \
          meters held back {held_back}."
     ));
     if report.rows.iter().flat_map(|row| &row.numbers).any(|number| number.at_least) {

@@ -12,7 +12,7 @@ use axum::{
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, Format, JobReport, Presented, PresentedSummary, Query, Selection, SumQuery, UnknownShare,
+    Client, Error, ExportQuery, Format, JobReport, Presented, PresentedSummary, Query, SumQuery, UnknownShare,
     VerifiedLog, VerifyingClient, page_start, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
@@ -141,9 +141,9 @@ async fn export(
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, Problem> {
     let format: Format = format.parse().map_err(|why| Problem::not_found("unknown_format", why))?;
-    let selection = Selection::parse(&query.unwrap_or_default())?;
+    let query = ExportQuery::parse(&query.unwrap_or_default())?;
     let verifying = reader.verifying().await.map_err(as_problem)?;
-    let (table, _) = verifying.export(&series, selection).await.map_err(as_problem)?;
+    let (table, _) = verifying.export(&series, query).await.map_err(as_problem)?;
     Ok(([(CONTENT_TYPE, format.media_type())], table.write(format)))
 }
 

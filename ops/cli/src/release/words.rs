@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{Coverage, Difference, Estimate, LabelledRow, Lack, Rate, ReleaseReport};
+use front::api::{Coverage, Difference, Estimate, LabelledRow, Lack, Limit, Rate, ReleaseReport, full_name, percent};
 use protocol::Job;
 use query::Interval;
 use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question, Term, Value};
@@ -23,7 +23,9 @@ pub fn as_table(report: &ReleaseReport) -> String {
         at_least(it.at_least).to_owned() + &output::with_margin(it.interval(), |it| it.to_string())
     };
     let is_any_beyond = is_any_beyond(report);
-    let rates: Vec<_> = report.counts().map(|at| format!("{}_per_1000", report.columns[at].name)).collect();
+    let rates: Vec<_> = report.counts().map(|at| report.per.name_of(&report.columns[at].name)).collect();
+    let shown = || report.rows.iter().chain(&report.totals);
+    let (has_days, is_any_partial) = (shown().any(|it| it.phone_days.is_some()), shown().any(|it| it.partial));
     let line = |row: &LabelledRow| {
         let labels = labels(&row.labels, report.dimensions.len());
         let measures = report.measures.iter().zip(&row.measures).enumerate().map(|(at, (it, found))| {
@@ -32,10 +34,13 @@ pub fn as_table(report: &ReleaseReport) -> String {
             format!("{}{}{star}", at_least(is_low), measure(&it.formula, *found, ""))
         });
         let beyond = is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds));
-        let rates = (0..rates.len()).map(|at| row.per_1000.get(at).map_or("unknown".into(), rate));
-        labels.chain(selected(report, row).map(count)).chain(measures).chain(beyond).chain(rates).collect()
+        let rates = (0..rates.len()).map(|at| row.rates.get(at).map_or("unknown".into(), rate));
+        let days = has_days.then(|| row.phone_days.map(|it| format!("{:.0}", it.value)).unwrap_or_default());
+        let share = report.answered.filter(|_| row.partial).map(|it| format!("{} answered", percent(it.value)));
+        let numbers = selected(report, row).map(count).chain(measures).chain(beyond).chain(rates);
+        labels.chain(numbers).chain(days).chain(is_any_partial.then(|| share.unwrap_or_default())).collect()
     };
-    let mut rows: Vec<_> = report.rows.iter().chain(&report.totals).collect();
+    let mut rows: Vec<_> = shown().collect();
     // Days, and sums of cohorts, are in order already.
     if !report.is_ordered && (report.withheld.is_none() || rows.iter().all(|row| row.cohort.is_some())) {
         // Domains have no order of their own, so the commonest come first.
@@ -43,10 +48,11 @@ pub fn as_table(report: &ReleaseReport) -> String {
             (row.cohort, std::cmp::Reverse(row.estimates.first().map(|uploads| uploads.value)))
         });
     }
-    let names = report.dimensions.iter().chain(numbers(report)).map(String::as_str);
-    let heading: Vec<_> = names
-        .chain(is_any_beyond.then_some("beyond_bounds"))
-        .chain(rates.iter().map(String::as_str))
+    let heading: Vec<_> = (report.dimensions.iter().cloned().chain(numbers(report)))
+        .chain(is_any_beyond.then(|| "beyond_bounds".into()))
+        .chain(rates.iter().cloned())
+        .chain(has_days.then(|| "region_phone_days".into()))
+        .chain(is_any_partial.then(|| "partial".into()))
         .collect();
     format!("{}\n\n{}", table(heading, rows.into_iter().map(line)), footer(report))
 }
@@ -73,9 +79,8 @@ impl Comparison {
         };
         let lines: Vec<Vec<_>> = differences.iter().map(line).collect();
         ensure!(!lines.is_empty(), "no cohort was released for both {column} {first} and {column} {second}");
-        let names = report.dimensions.iter().filter(|name| *name != column).chain(numbers(report));
-        let heading: Vec<_> =
-            names.map(String::as_str).chain(is_any_beyond.then_some("beyond_bounds")).collect();
+        let names = report.dimensions.iter().filter(|name| *name != column).cloned().chain(numbers(report));
+        let heading: Vec<_> = names.chain(is_any_beyond.then(|| "beyond_bounds".into())).collect();
         let note = match is_of_lower_bounds {
             true => "Some counts' differences are of lower bounds. The true ones may be larger or smaller.\n",
             false => "",
@@ -100,9 +105,9 @@ impl FromStr for Comparison {
 }
 
 /// The names of the numbers that a table shows. It leaves out the counters that are only parts of a measure.
-fn numbers(report: &ReleaseReport) -> impl Iterator<Item = &String> {
-    let counts = report.columns.iter().filter(|column| !column.is_part).map(|column| &column.name);
-    counts.chain(report.measures.iter().map(|measure| &measure.name))
+fn numbers(report: &ReleaseReport) -> impl Iterator<Item = String> {
+    let counts = report.columns.iter().filter(|column| !column.is_part).map(|column| column.name.clone());
+    counts.chain(report.measures.iter().map(full_name))
 }
 
 fn selected<'a>(report: &ReleaseReport, row: &'a LabelledRow) -> impl Iterator<Item = &'a Estimate> {
@@ -158,62 +163,42 @@ fn footer(report: &ReleaseReport) -> String {
             }))
             .chain(report.measures.iter().filter_map(hourly))
             .chain([coverage(report)])
-            .chain(
-                report
-                    .can_answer
-                    .map(can_answer)
-                    .or(Some("The share of phones that can answer this job is unknown.".into())),
-            )
             .chain(withheld(report));
-    [usual.collect::<Vec<_>>().join(" ")].into_iter().chain(faults(report)).collect::<Vec<_>>().join("\n")
+    [headline(report), usual.collect::<Vec<_>>().join(" ")].into_iter().chain(faults(report)).collect::<Vec<_>>().join("\n")
 }
 
-fn coverage(ReleaseReport { coverage, slots, caveats, .. }: &ReleaseReport) -> String {
-    let &Coverage { check_ins, check_ins_before: before, phone_days, has_schema, .. } = coverage;
+fn headline(report: &ReleaseReport) -> String {
+    output::one_line(&report.headline().to_string())
+}
+
+fn coverage(ReleaseReport { coverage, slots, .. }: &ReleaseReport) -> String {
+    let &Coverage { check_ins, check_ins_before: before, phone_days, .. } = coverage;
     let mut text = format!("It is from {check_ins} check-ins");
     if before > 0 {
         let (change, way) = (check_ins.abs_diff(before), if check_ins < before { "fewer" } else { "more" });
         let (percent, days) = (100.0 * change as f64 / before as f64, slots.len().div_ceil(24));
         text += &format!(" ({change} or {percent:.0}% {way} than {days} day(s) before)");
     }
-    text += &match phone_days {
-        Some(it) => format!(
-            ", which cover {:.0} ± {:.0} phone-days; rates are per 1,000 phone-days.",
-            it.value,
-            it.high - it.value
-        ),
-        None if caveats.contains(&query::Caveat::CoveragePending) => ".".into(),
-        None => "; rates are per 1,000 check-ins.".into(),
-    };
-    if let Some(share) = has_schema.filter(|_| caveats.contains(&query::Caveat::OlderApps)) {
-        text += &format!(" About {:.0}% of apps have this job's schema.", 100.0 * share.value);
-    }
-    text
+    text.extend(phone_days.map(|it| format!(", which cover {:.0} ± {:.0} phone-days", it.value, it.high - it.value)));
+    text + ". The numbers are of the phones that answered."
 }
 
-fn can_answer(Interval { value, low, high }: Interval) -> String {
-    match [value, low, high].map(|share| 100.0 * share) {
-        [_, 100.0, _] => "100.0% of phones can answer this job.".into(),
-        [value, low, high] => format!("{value:.1}% of phones ({low:.1}% to {high:.1}%) can answer this job."),
-    }
-}
-
-fn hourly(Measure { name, formula }: &Measure) -> Option<String> {
-    matches!(formula, Formula::Hourly { .. }).then(|| {
-        let name = output::one_line(name);
-        format!("{name} estimates what 1,000 phones saw in an hour, from those that had uploaded.")
+fn hourly(measure: &Measure) -> Option<String> {
+    matches!(measure.formula, Formula::Hourly { .. }).then(|| {
+        let name = output::one_line(&full_name(measure));
+        format!("{name} estimates a cohort's count in an hour, for each 1,000 phones of the whole fleet.")
     })
 }
 
 pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
-    withheld(report).into_iter().chain(faults(report))
+    [headline(report)].into_iter().chain(withheld(report)).chain(faults(report))
 }
 
 /// What a healthy release does not have.
 fn faults(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let (missed, hours) = (report.hours_missed, report.slots.len());
     let partial = format!(
-        "Partial: for {missed} of these {hours} hours, phones were not offered the job, or declined it."
+        "Hours missed: for {missed} of these {hours} hours, phones were not offered the job, or declined it."
     );
     let caveats: Vec<_> = report.caveats.iter().map(|it| output::one_line(&it.explanation())).collect();
     let beyond = is_any_beyond(report).then(|| output::BEYOND_BOUNDS.to_owned());
@@ -247,8 +232,17 @@ fn off_either_way(report: &ReleaseReport) -> Option<String> {
     })
 }
 
-/// Which truth the intervals are about, unless it is all the events of the phones that uploaded.
+/// What the job cuts off, by the ranges of its columns and by its own bounds.
 pub fn bounds(job: &Job) -> Option<String> {
+    Some(Vec::from_iter(own_bounds(job).into_iter().chain(limits(job))).join(" ")).filter(|it| !it.is_empty())
+}
+
+pub fn limits(job: &Job) -> impl Iterator<Item = String> {
+    Limit::of(job).into_iter().map(|it| it.explanation())
+}
+
+/// Which truth the intervals are about, unless it is all the events of the phones that answered.
+fn own_bounds(job: &Job) -> Option<String> {
     let (question, notes) = (job.question.parse::<Question>().ok(), Notes::of(job));
     if !notes.pairs.is_empty() {
         return None;
@@ -284,11 +278,8 @@ pub fn bounds(job: &Job) -> Option<String> {
         };
         Some(format!(" {name} is for values from {least} to {most}, and cuts any that lie beyond."))
     };
-    let range = |(column, (from, to)): (_, &(_, _))| {
-        format!(" The bounds were set for {column} from {from} to {to}.")
-    };
-    let measures = notes.measures.iter().flat_map(|measure| [first_rows(measure), values(measure)]).flatten();
-    let measures: String = measures.chain(notes.ranges.iter().map(range)).collect();
+    let measures: String =
+        notes.measures.iter().flat_map(|measure| [first_rows(measure), values(measure)]).flatten().collect();
     let choice = match is_drawn {
         true => "A phone draws its cohort at random, and weights its counts.",
         false => "A phone keeps the cohorts in which most rows add to any of the job's numbers.",

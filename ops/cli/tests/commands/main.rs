@@ -12,6 +12,7 @@ mod clauses;
 mod clocks;
 mod company;
 mod console;
+mod console_editor;
 mod console_lives;
 mod console_results;
 mod coverage;

@@ -7,11 +7,12 @@ import { HOUR, every, list, number, percent, question, time } from "../words.js"
 
 /** The plan waits for a pause in the typing. */
 const PAUSE_MS = 200;
+const RETRY_MS = 3000;
 const VALUES_NAMED = 6;
 
 export async function newJob({ signal }) {
-  const { tables, columns } = await get("schema");
-  const draft = JSON.parse(sessionStorage.getItem("draft")) ?? example(columns);
+  const [{ tables, columns }, jobs] = await Promise.all([get("schema"), get("jobs")]);
+  const draft = JSON.parse(sessionStorage.getItem("draft")) ?? example(columns, jobs);
   const input = (id, value, attributes) =>
     h("input", { id, value, required: true, autocomplete: "off", ...attributes });
   const name = input("name", draft.name, { maxlength: 100 });
@@ -21,13 +22,14 @@ export async function newJob({ signal }) {
     draft.sql,
   );
   const phones = input("phones", draft.fleet.phones, { type: "number", min: 1 });
-  const warned = input("warned", number(100 * draft.fleet.warned), { type: "number", min: 0, max: 100, step: "any" });
+  const warned = input("warned", Number((100 * draft.fleet.warned).toPrecision(12)), { type: "number", min: 0, max: 100, step: "any" });
   const skew = input("skew", draft.fleet.skew, { type: "number", min: 0, step: "any" });
   const create = h("button", { class: "primary", disabled: true }, "Create job");
   const tryIt = h("button", { type: "button", disabled: true, onclick: runTrial }, "Try it");
   const tried = h("section", { class: "card trial", "aria-live": "polite", "aria-label": "Trial", tabindex: 0 });
   const [plan, mistake, trouble] = [h("div", { class: "page" }, loading()), h("div"), h("div")];
-  let pause, latest;
+  const guesses = [phones, warned, skew];
+  let pause, latest, isCreating;
 
   const query = () => {
     const fleet = { phones: Math.round(phones.value), warned: warned.value / 100, skew: Number(skew.value) };
@@ -35,10 +37,16 @@ export async function newJob({ signal }) {
   };
   async function replan() {
     const asked = (latest = query());
-    const answer = await post("sql/plan", asked).catch((error) => ({ error }));
+    const wrong = guesses.find(({ validity }) => !validity.valid);
+    const answer = wrong
+      ? { error: { message: `${wrong.labels[0].textContent}: ${wrong.validationMessage}` } }
+      : await post("sql/plan", asked).catch((error) => ({ error }));
     if (asked !== latest) return;
+    const isOutage = answer.error?.status === 0 || answer.error?.status >= 500;
+    if (isOutage && !signal.aborted) pause = setTimeout(replan, RETRY_MS);
+    plan.ariaBusy = false;
     sql.ariaInvalid = Boolean(answer.mistake);
-    create.disabled = !answer.planned || [answer.planned.plan.phone, answer.planned.plan.servers].some(({ refusal }) => refusal);
+    create.disabled = isCreating || !answer.planned || !canBeCreated(answer.planned);
     tryIt.disabled = !answer.planned;
     redraw(mistake, answer.mistake && pointAt(answer.mistake, sql.value));
     redraw(
@@ -64,7 +72,7 @@ export async function newJob({ signal }) {
   }
   function edited() {
     sessionStorage.setItem("draft", query());
-    [create.disabled, tryIt.disabled, latest] = [true, true, null];
+    [create.disabled, tryIt.disabled, plan.ariaBusy, latest] = [true, true, true, null];
     redraw(trouble);
     redraw(tried);
     clearTimeout(pause);
@@ -74,14 +82,16 @@ export async function newJob({ signal }) {
     event.preventDefault();
     // Enter in a field must not write to the ledger, which is for good.
     if (!confirm(`Publish “${name.value.trim()}” in the public ledger? This cannot be undone.`)) return;
-    [create.disabled, create.textContent] = [true, "Waiting for the witnesses…"];
+    [isCreating, create.disabled, create.textContent] = [true, true, "Waiting for the witnesses…"];
     try {
       const { summary } = await post("sql/jobs", query());
       sessionStorage.removeItem("draft");
       if (!signal.aborted) location.hash = `#/jobs?created=${summary.id}`;
     } catch (error) {
       redraw(trouble, complaint(error.message));
-      [create.disabled, create.textContent] = [false, "Create job"];
+      [isCreating, create.textContent] = [false, "Create job"];
+      // The job may have been edited meanwhile, or another may have taken its room.
+      replan();
     }
   }
 
@@ -124,11 +134,14 @@ export async function newJob({ signal }) {
   );
 }
 
-function example(columns) {
+const canBeCreated = ({ plan: { phone, servers }, is_logged: isLogged }) => !(isLogged || phone.refusal || servers.refusal);
+
+/** Under a name that none of the `jobs` has. It takes under 45% of a phone's limit, so that two fit beside the jobs that measure them. */
+function example(columns, jobs) {
   const known = ["model_version", "region"].filter((wanted) => columns.some(({ name }) => name === wanted));
   const by = (known.length > 0 ? known : ["action"]).join(", ");
   const sql = `SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 3, noise = 'typical', threshold = 100,
+  OPTIONS (epsilon = 2.85, noise = 'typical', threshold = 100,
            days = 28, releases = '6h, 1d')
   ${by},
   COUNT(*) AS warnings,
@@ -136,20 +149,22 @@ function example(columns) {
 FROM warnings
 GROUP BY ${by}
 `;
-  return { name: "warnings-reported", sql, fleet: { phones: 40_000_000, warned: 0.02, skew: 1 } };
+  const unused = (name, next) => (jobs.some((job) => job.name === name) ? unused(`warnings-reported-${next}`, next + 1) : name);
+  return { name: unused("warnings-reported", 2), sql, fleet: { phones: 40_000_000, warned: 0.02, skew: 1 } };
 }
 
-function planned({ job, plan: { releases, phone, servers }, sections }) {
+function planned({ job, plan: { releases, phone, servers }, sections, share_free: free, is_logged: isLogged }) {
   const longest = releases.at(-1);
   const noise = longest.noise[1] ?? longest.noise[0];
   return [
+    isLogged && complaint("This very job is in the ledger already. To make another, give it another name."),
     phone.refusal && complaint(`Phones would refuse this job: ${phone.refusal}.`),
     servers.refusal && complaint(`The aggregators have no room for this job: ${servers.refusal}.`),
     h("p", {}, `${question(job)} It starts on ${time(job.slots.start * HOUR)} UTC.`),
     facts(
       fact("Released", percent(longest.share_released), every(longest.hours)),
       fact("Noise", `± ${number(Math.ceil(noise.margin))}`, `on ${noise.column}`),
-      fact("Cost", percent(phone.share_of_daily_cap), "of a phone’s cap"),
+      fact("Cost", percent(phone.share_of_daily_cap), `of a phone’s limit. With all other jobs, ${percent(free)} is left`),
     ),
     sections.map(({ title, sentences }) =>
       h(

@@ -1,7 +1,7 @@
 // One job's releases. Every choice is kept in the address, so a view can be shared.
 
 import { get, getFile, keepAsking } from "../api.js";
-import { aside, complaint, field, h, heading, notice, page, redraw, select } from "../dom.js";
+import { aside, complaint, field, h, heading, menu, notice, page, redraw, select } from "../dom.js";
 import { about } from "../job.js";
 import { chart } from "../results/chart.js";
 import { hasClauses, result } from "../results/result.js";
@@ -9,7 +9,7 @@ import { caveats, chip, describe, isRate, markChip, marksOf } from "../results/s
 import { breakdown, byRelease } from "../results/tables.js";
 import { difference, isSampled, size, total } from "../results/totals.js";
 import { isProvisional, load } from "../results/view.js";
-import { count, every, number, parsed, percent, question, spaced, span, terms, time, wait } from "../words.js";
+import { count, every, measureName, number, parsed, percent, perThousand, question, spaced, span, terms, time, wait } from "../words.js";
 
 /** The owner of the jobs that a front logs for itself. */
 const OWN_JOBS = "tally";
@@ -39,16 +39,19 @@ export async function results({ id, query, signal }) {
   const [body, trouble, standing] = [h("div", { class: "page" }), h("div"), h("div")];
   let [latest, drawn, current] = [null, null, report];
 
+  /** Only this ends the dimming, since only here do the controls and the numbers come to agree. */
   function show(view) {
     const isTableOpen = Boolean(body.querySelector("details[open]"));
     redraw(standing, about(current.summary, current.running_cost));
     redraw(body, controls(view, choose, save), overTime(view, choose), inOneRelease(view, choose));
     body.querySelector("details").open = isTableOpen;
+    body.ariaBusy = false;
     drawn = view;
   }
+  /** Once a later call has begun, neither this one's numbers nor its failure are shown. */
   async function draw() {
-    const mine = (latest = load(id, current, query, fetched));
-    const view = await mine;
+    const mine = (latest = load(id, current, new URLSearchParams(query), fetched));
+    const view = await mine.catch((error) => mine === latest && Promise.reject(error));
     if (mine !== latest) return;
     show(view);
     redraw(trouble);
@@ -65,9 +68,8 @@ export async function results({ id, query, signal }) {
     if (!signal.aborted) history.replaceState(null, "", `#/results/${id}?${query}`);
     body.ariaBusy = true;
     await draw().catch(fail);
-    body.ariaBusy = false;
   }
-  const save = (view) => download(id, view).catch((error) => redraw(trouble, complaint(error.message)));
+  const save = (view, by) => download(id, view, by).catch((error) => redraw(trouble, complaint(error.message)));
 
   const stateIn = (jobs) => JSON.stringify(jobs.filter(({ name }) => name === report.job.name));
   let seen = stateIn(jobs);
@@ -96,19 +98,15 @@ export async function results({ id, query, signal }) {
       {},
       h("a", { href: `#/results/${encodeURIComponent(name)}`, "aria-current": name === report.job.name && "true" }, name),
     );
-  const others = h(
-    "details",
-    { class: "menu" },
-    h("summary", { class: "button" }, "Other jobs"),
-    h("ul", {}, names.map(link)),
-  );
+  const others = menu("Other jobs", names.map(link), signal);
   const title = heading(report.job.name, question(report.job), names.length > 1 && others);
   // A name proves nothing: the operator can log another question under it.
   const asked = h("p", { class: "aside asked" }, `This is job ${report.summary.id}. `, terms(report.job).join(" "));
   return page(title, standing, trouble, body, asked);
 }
 
-const measure = ({ metric }) => metric.words ?? spaced(metric.name);
+/** A rate's name says what it is `per`. */
+const nameOf = (metric, per) => (metric.rate === undefined ? measureName(metric.measure ?? metric) : `${spaced(metric.count)} ${perThousand(per)}`);
 
 function controls(view, choose, save) {
   const { job, metrics, model, series, filter } = view;
@@ -127,8 +125,8 @@ function controls(view, choose, save) {
       "Show",
       "count",
       [
-        view.openingRate && ["", `${measure({ metric: metrics[0] })}, charted per 1,000`],
-        ...metrics.map((metric) => [metric.name, measure({ metric })]),
+        view.openingRate && ["", `${nameOf(metrics[0])}, charted per 1,000`],
+        ...metrics.map((metric) => [metric.name, nameOf(metric, view.perInChart)]),
       ].filter(Boolean),
       view.rate ? "" : view.metric.name,
     ),
@@ -149,20 +147,26 @@ function controls(view, choose, save) {
     view.dimensions.map(({ name, at, values }) =>
       control(spaced(name), `where.${name}`, [["", "All"], ...values.map((value) => [value, value])], filter[at]),
     ),
-    h("button", { id: "download", onclick: () => save(view) }, "Download CSV"),
+    h(
+      "div",
+      { class: "buttons" },
+      view.summedBy && h("button", { id: "download-totals", onclick: () => save(view, view.summedBy) }, "Download totals"),
+      h("button", { id: "download", onclick: () => save(view) }, "Download CSV"),
+    ),
   );
 }
 
-/** Every release of the chosen length, whatever the filters, as `tally release export` gives it. */
-async function download(id, { job, length }) {
-  const href = URL.createObjectURL(await getFile(`jobs/${id}/export/csv?hours=${length}`));
-  h("a", { href, download: `${job.name}.csv` }).click();
+/** Every release of the chosen length, as `tally release export` gives it. Its cohorts are added up `by` any dimensions. */
+async function download(id, { job, length }, by) {
+  const sum = by ? `&by=${by.map(encodeURIComponent)}` : "";
+  const href = URL.createObjectURL(await getFile(`jobs/${id}/export/csv?hours=${length}${sum}`));
+  h("a", { href, download: `${job.name}${by ? "-totals" : ""}.csv` }).click();
   URL.revokeObjectURL(href);
 }
 
 function overTime(view, choose) {
-  const { releases, series, back, pages } = view;
-  const title = `${measure(view)} ${parsed(view.job.question).whole_days ? "on each day" : "in each release"}${view.rate ? `, per 1,000 ${view.rate.unit}` : ""}`;
+  const { releases, series, back, pages, perInChart } = view;
+  const title = `${nameOf(view.metric, perInChart)} ${parsed(view.job.question).whole_days ? "on each day" : "in each release"}${view.rate ? `, ${perThousand(perInChart)}` : ""}`;
   const charted = series.map((line) => ({ ...line, totals: line.rates || line.totals }));
   const totals = charted.flatMap(({ totals }) => totals);
   const missing = new Map(
@@ -195,15 +199,18 @@ function overTime(view, choose) {
         h("li", {}, h("i", { class: "swatch" }), band(view.job)),
       totals.some(({ lacksCohorts }) => lacksCohorts) &&
         h("li", {}, h("i", { class: "hollow" }), "A hollow point or a * leaves out withheld cohorts, which can differ between models and releases."),
-      totals.some(({ isOfFleet }) => isOfFleet) && h("li", {}, ofFleet(view.rate || view.metric)),
+      totals.some(({ isOfFleet }) => isOfFleet) && h("li", {}, OF_FLEET),
+      series.length > 1 && (view.rate || view.metric.rate !== undefined) && h("li", {}, OF_ALL_MODELS),
+      totals.some(({ isCutShort }) => isCutShort) && h("li", {}, "A point that lacks some of its hours is not joined to the line."),
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
       [...marks.values()].map((mark) => h("li", {}, markChip(mark, mark.name), mark.meaning)),
     ),
-    h("details", {}, h("summary", {}, "As a table"), byRelease(releases, series)),
+    h("details", {}, h("summary", { id: "as-a-table" }, "As a table"), byRelease(releases, series)),
   );
 }
 
-const ofFleet = ({ unit }) => `These rates are for each 1,000 ${unit} of the whole fleet, and not of the chosen phones alone.`;
+const OF_FLEET = "These rates are divided by the whole fleet, and not by the chosen phones alone.";
+const OF_ALL_MODELS = "Both models are divided by the same phones, so one that runs on fewer looks quieter. To compare them, select a quotient in the job’s SQL.";
 
 /** Whether the job measures what its caps cut off. */
 const isPaired = (job) => parsed(job.notes).pairs?.length > 0;
@@ -212,13 +219,6 @@ const band = (job) =>
   isPaired(job)
     ? "A band holds the true value 95 times in 100."
     : "A band holds the value that phones sent 95 times in 100. That leaves out what the job’s bounds cut off, and what phones held back.";
-
-function canAnswer({ can_answer: share }) {
-  if (!share) return "The share of phones that can answer this job is unknown.";
-  if (share.low === 1) return "100.0% of phones can answer this job.";
-  const [value, low, high] = [share.value, share.low, share.high].map((it) => `${(100 * it).toFixed(1)}%`);
-  return `${value} of phones (${low} to ${high}) can answer this job.`;
-}
 
 /**
  * What a release is from.
@@ -237,6 +237,7 @@ function covered(job, { coverage }) {
 
 function inOneRelease(view, choose) {
   const { releases, release, dimensions, by } = view;
+  const measure = nameOf(view.metric, view.perInTable);
   const option = ({ slots, standing }) => [
     slots.start,
     span(slots) + (standing === "released" ? "" : ` (${describe(standing).name})`),
@@ -247,7 +248,7 @@ function inOneRelease(view, choose) {
     h(
       "div",
       { class: "card-head" },
-      h("h2", {}, by ? `${measure(view)} by ${spaced(by.name)}` : `${measure(view)} in one release`),
+      h("h2", {}, by ? `${measure} by ${spaced(by.name)}` : `${measure} in one release`),
       dimensions.length > 1 &&
         field(
           "By",
@@ -263,6 +264,7 @@ function inOneRelease(view, choose) {
         select("at", releases.map(option), release.slots.start, (start) => choose("at", start)),
       ),
     ),
+    release.report && h("p", { class: "headline" }, release.report.headline),
     release.report && marksOf(release).map((mark) => h("p", {}, markChip(mark, mark.words), ` ${mark.meaning}`)),
     release.report && warnings(release),
     release.report ? cohorts(view) : whyNot(view),
@@ -290,13 +292,14 @@ function heldBack(job, { share, margin, measured_in: measured, is_large: isLarge
 }
 
 function cohorts({ job, release, metric, series, filter, by }) {
-  const row = (name) => {
-    const sides = series.map(({ wanted }) => (by ? wanted.with(by.at, name) : wanted));
+  const row = (name, value) => {
+    const sides = series.map(({ wanted }) => (by ? wanted.with(by.at, value) : wanted));
     const totals = sides.map((wanted) => total(job, release, metric, wanted));
     return { name, totals, difference: sides.length === 2 && difference(job, release, metric, ...sides) };
   };
+  const whole = by && filter[by.at] === null && row("All", null);
   const values = !by ? ["All phones"] : filter[by.at] === null ? by.values : [filter[by.at]];
-  const all = values.map(row);
+  const all = values.map((value) => row(value, value));
   const someReleased = all.filter(({ totals }) => totals.some(({ state }) => state !== "withheld"));
   const rows = all.length - someReleased.length > MAX_WITHHELD_ROWS ? someReleased : all;
   const unnamed = by && filter[by.at] === null ? size(job, by.at) - rows.length : 0;
@@ -306,28 +309,39 @@ function cohorts({ job, release, metric, series, filter, by }) {
   const isOfCounts = !metric.measure || /"count":/.test(JSON.stringify(metric.measure.arithmetic ?? ""));
   return [
     !addsNothing && [
-      breakdown(by ? spaced(by.name) : "Cohort", series, rows),
+      breakdown(by ? spaced(by.name) : "Cohort", series, rows, whole),
+      whole && aside(howRowsMakeTheWhole(job, metric)),
       unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
-      rows.some(({ totals }) => totals.some(({ isOfFleet }) => isOfFleet)) && aside(ofFleet(metric)),
+      rows.some(({ totals }) => totals.some(({ isOfFleet }) => isOfFleet)) && aside(OF_FLEET),
     ],
     hasClauses(job) && result(release.report),
     !isPaired(job) && aside(whatIsCounted(job, metric)),
+    release.report.limits?.map(({ explanation }) => aside(explanation)),
     caveats(release).map(({ kind, meaning }) => QUIET.includes(kind) && aside(meaning)),
     job.dimensions.length > 0 &&
       (!(release.report.coverage?.has_schema?.value >= 0.99) || caveats(release).some(({ kind }) => kind === "older_apps")) &&
       aside("A sum of cohorts has only the values that this job lists. It leaves out any that the schema has gained since, and phones whose app lacks a column that the job groups by."),
     aside(
-      `${covered(job, release.report)} ${canAnswer(release.report)} `,
+      `${covered(job, release.report)} The numbers are of the phones that answered. `,
       withheld !== 0 &&
         `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,
       metric.column === 0 && "A phone counts as one upload on each day, in each cohort that it adds to. ",
       metric.measure?.hourly &&
-        "This estimates what 1,000 phones saw in an hour, from those that had uploaded. ",
+        "This estimates a cohort’s count in an hour, for each 1,000 phones of the whole fleet. ",
       isOfCounts
         ? series.length > 1 && `These are ${metric.measure ? "worked out from counts" : "counts, not rates for each model"}: a model that runs on more phones has more of everything.`
         : "An interval covers both the noise and the chance of which phones had anything to report.",
     ),
   ];
+}
+
+function howRowsMakeTheWhole(job, { measure }) {
+  const chart = "“All” is of the chart’s cohorts together.";
+  if (measure) return `${chart} It is worked out from their counts, and not from the rows above.`;
+  if (parsed(job.question).rollup) return `${chart} The rows need not add up to it: a subtotal has its own noise, and includes withheld cohorts.`;
+  return isPaired(job)
+    ? `${chart} The rows need not add up to it: each is an estimate, and “All” is estimated afresh from their noisy totals. Use it in place of their sum.`
+    : chart;
 }
 
 /** Which truth the intervals are about. */

@@ -1,4 +1,4 @@
-// The time series: a line and a 95% band for each series, broken wherever there is no number.
+// The time series: a line and a 95% band for each series, broken wherever there is no number, or one that lacks some hours.
 
 import { h } from "../dom.js";
 import { HOUR, clock, day, span } from "../words.js";
@@ -122,8 +122,10 @@ function marksOf(points, colour, lane, lanes, room) {
   const [low, high] = [({ low }) => low, ({ high }) => high];
   const withheld = points.filter(({ state }) => describe(state).look === "withheld");
   const above = { x: "x", frameAnchor: "top", dy: -LANE * (lane + 1) };
+  // A line down to a point that covers less time would look like a fall.
+  const joined = points.map((point) => (point.isCutShort ? { x: point.x } : point));
   return [
-    Plot.areaY(points, { ...shared, y1: low, y2: high, fill: colour, fillOpacity: 0.14, className: "band" }),
+    Plot.areaY(joined, { ...shared, y1: low, y2: high, fill: colour, fillOpacity: 0.14, className: "band" }),
     Plot.ruleX(points, {
       ...shared,
       y1: low,
@@ -132,8 +134,9 @@ function marksOf(points, colour, lane, lanes, room) {
       strokeOpacity: 0.6,
       marker: room > TICK_SPACING / 4 && "tick",
     }),
-    Plot.line(points, {
+    Plot.line(joined, {
       ...shared,
+      className: "joined",
       y: "value",
       stroke: colour,
       strokeWidth: 2,

@@ -1,8 +1,8 @@
 // A release as its job's SQL asks for it. The front has done the arithmetic, `HAVING`, `ORDER BY` and `LIMIT`: see `clauses.rs`.
 
 import { aside, h, table } from "../dom.js";
-import { count, label, parsed, spaced } from "../words.js";
-import { beyondBounds, chip, figures, isRate, markChip } from "./states.js";
+import { count, label, measureName, parsed, spaced } from "../words.js";
+import { chip, figures, look, markChip, marksOfRow } from "./states.js";
 
 /** @typedef {{ value: number, low: number, high: number, at_least?: boolean }} Interval */
 /** @typedef {{ labels: any[], estimates: Interval[], measures: (Interval | null)[], measures_at_least?: number[], beyond_bounds?: number }} Row */
@@ -15,6 +15,7 @@ import { beyondBounds, chip, figures, isRate, markChip } from "./states.js";
  * @property {Row[]} totals
  * @property {Row[]} [left_out]
  * @property {Row[]} [result]
+ * @property {Interval | null} answered
  */
 
 const MAX_ROWS = 100;
@@ -38,24 +39,25 @@ export function withEveryRow(report) {
 }
 
 /** @param {Report} report */
-export function result({ dimensions, columns, measures, result: rows = [], left_out: leftOut = [] }) {
+export function result(report) {
+  const { dimensions, columns, measures, result: rows = [], left_out: leftOut = [] } = report;
   /** @param {any} total */
   const cell = (total) => {
     const [figure, interval] = figures(total);
     return [h("strong", {}, figure), " ", h("span", { class: "aside" }, interval)];
   };
   /** @param {Row} row */
-  const cells = ({ labels, estimates, measures: found, measures_at_least: low = [], beyond_bounds: beyond }) => [
+  const cells = ({ labels, estimates, measures: found, measures_at_least: low = [], ...rest }) => [
     [
       dimensions.map((_, at) => (at < labels.length ? label(labels[at]) : "all")).join(" · ") || "All phones",
-      beyond && [" ", markChip(beyondBounds(beyond), beyondBounds(beyond).words)],
+      marksOfRow(report, rest).map((mark) => [" ", markChip(mark, mark.words)]),
     ],
     ...estimates
       .filter((_, at) => !columns[at].is_part)
       .map((it) => cell({ ...it, isCount: true, atLeast: it.at_least })),
-    ...found.map((it, at) => (it ? cell({ ...it, isRate: isRate(measures[at]), atLeast: low.includes(at) }) : chip("unknown"))),
+    ...found.map((it, at) => (it ? cell({ ...it, ...look(measures[at]), atLeast: low.includes(at) }) : chip("unknown"))),
   ];
-  const names = [...columns.filter((column) => !column.is_part), ...measures].map(({ name }) => spaced(name));
+  const names = [...columns.filter((column) => !column.is_part), ...measures].map(measureName);
   const shown = table([dimensions.map(spaced).join(" · ") || "Cohort", ...names], rows.slice(0, MAX_ROWS).map(cells));
   shown.className = "result";
   return [

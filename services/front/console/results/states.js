@@ -14,11 +14,6 @@ const STATES = {
   withheld: ["withheld", "withheld", "Too few phones to release. The count is unknown, not zero."],
   unknown: ["withheld", "unknown", "Too few to measure: the noise hides whether there were any."],
   no_estimate: ["withheld", "no estimate", "Nothing shows how many phones or hours these counts are from."],
-  other_denominator: [
-    "withheld",
-    "other denominator",
-    "Rates by the phone-day and by the check-in cannot be compared. Choose this release to see those of its kind.",
-  ],
   open: ["pending", "pending", "Its window has not closed. It comes out about an hour after the window ends."],
   pending: ["pending", "pending", "Its window has closed, and the aggregators are at work on it, or it lacks endorsers that this front demands."],
   lost: [
@@ -35,7 +30,7 @@ const STATES = {
 
 /** What a number that is shown may lack. Each is given the release, and says in how many hours. */
 const MARKS = {
-  partial: [
+  missed: [
     ({ report, instalment }) => !instalment && report.hours_missed,
     "In those hours phones were not offered the job, or declined it. The counts lack them, and are not scaled up.",
   ],
@@ -55,14 +50,28 @@ export const OUTGROWN = {
 /** The mark of a cohort in which so many uploads were over even the wide caps. */
 export const beyondBounds = (uploads) => ({
   name: "beyond bounds",
+  isOfRow: true,
   words: `beyond bounds, ${number(uploads)}\u00a0uploads`,
   meaning: "Some phones had more events than even the wide cap holds, so the counts are lower bounds.",
 });
 
+/** The mark of a row to which the phones that did not answer would add much. */
+const partial = ({ value }) => ({
+  name: "partial",
+  isOfRow: true,
+  words: `${(100 * value).toFixed(1)}%\u00a0answered`,
+  meaning: "Its numbers are of the phones that answered. The upper end of a count allows for the others.",
+});
+
+/** The marks that a `row` of `report` has by itself. */
+export const marksOfRow = ({ answered }, row) =>
+  [row.partial && answered && partial(answered), row.beyond_bounds && beyondBounds(row.beyond_bounds)].filter(Boolean);
+
 /** The mark of a day of events, some of whose instalments are from releases that missed hours. */
 const CUT_SHORT = {
-  name: "partial",
-  words: "partial",
+  name: "missed",
+  words: "missed hours",
+  lacksHours: true,
   meaning: "Phones were not offered the job in some of the hours in which they would have sent this day. The counts lack what they had not sent by then.",
 };
 
@@ -71,7 +80,7 @@ const CAVEAT_MARKS = { after_outage: "after an outage", unverified: "unverified"
 /** The marks of a release that is out. Each has a `name`, `words` that add any number of hours, and a `meaning`. */
 export const marksOf = (release) => [
   ...Object.entries(MARKS)
-    .map(([name, [hours, meaning]]) => ({ name, hours: hours(release), meaning }))
+    .map(([name, [hours, meaning]]) => ({ name, hours: hours(release), meaning, lacksHours: true }))
     .filter(({ hours }) => hours > 0)
     .map((mark) => ({ ...mark, words: `${mark.name}, ${mark.hours}\u00a0h` })),
   ...(release.instalment && release.report.hours_missed > 0 ? [CUT_SHORT] : []),
@@ -101,8 +110,11 @@ export function chip(state) {
 
 export const isRate = ({ ratio }) => ratio?.most_per_row === 1 && ratio.offset === 0;
 
+/** What `figures` must know of a measure. */
+export const look = (measure) => ({ isRate: isRate(measure), mayBeRounded: Boolean(measure.arithmetic) });
+
 /** A released total's value and its interval, in words. A star says that it leaves out withheld cohorts. */
-export function figures({ value, low, high, isCount, lacksCohorts, isRate, atLeast }) {
+export function figures({ value, low, high, isCount, lacksCohorts, isRate, atLeast, mayBeRounded }) {
   const [before, after] = [atLeast ? "at least " : "", lacksCohorts ? "*" : ""];
   if (isCount) {
     const [whole, below, above] = [value, value - low, high - value].map(Math.round);
@@ -110,17 +122,17 @@ export function figures({ value, low, high, isCount, lacksCohorts, isRate, atLea
     return [before + number(whole + 0) + after, interval];
   }
   const scale = isRate ? 100 : 1;
-  const decimals = decimalsFor(scale * value, scale * low, scale * high);
+  const decimals = decimalsFor(scale * value, scale * low, scale * high, mayBeRounded);
   const words = (it) => (scale * it).toFixed(decimals).replace("-", "−") + (isRate ? "%" : "");
   return [before + words(value) + after, `(${words(low)}\u00a0to\u00a0${words(high)})`];
 }
 
-/** Enough to give the interval's width two digits. A number that the job has rounded keeps all that it has. */
-function decimalsFor(value, low, high) {
+/** Enough to give the interval's width two digits. A number that the job's arithmetic has rounded keeps all that it has. */
+function decimalsFor(value, low, high, mayBeRounded) {
   const own = d3.max([value, low, high], (it) => EXACT.format(it).split(".")[1]?.length ?? 0);
   if (EXACT.format(low) === EXACT.format(high)) return own;
   const needed = Math.max(0, Math.min(MAX_DECIMALS, 1 - Math.floor(Math.log10(high - low))));
-  return own <= MAX_ROUNDED_DECIMALS ? Math.max(own, needed) : needed;
+  return mayBeRounded && own <= MAX_ROUNDED_DECIMALS ? Math.max(own, needed) : needed;
 }
 
 export function inWords(total) {

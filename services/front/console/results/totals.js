@@ -1,7 +1,7 @@
 // Finds a number in what the front has served. It adds nothing up, and never turns what is unknown into zero.
 
-import { label, parsed, spaced } from "../words.js";
-import { OUTGROWN, beyondBounds, isRate, marksOf } from "./states.js";
+import { label, parsed } from "../words.js";
+import { OUTGROWN, isRate, look, marksOf, marksOfRow } from "./states.js";
 
 /** A dimension with more values than this is known only by those that were released. */
 const MAX_SPELLED_OUT = 300;
@@ -19,8 +19,8 @@ export const isSampled = (job) => Boolean(parsed(job.question).sample || parsed(
 /** The dimensions that `wanted` does not add up. It has a value for each of the job's, or null for all of them. */
 export const keptBy = (job, wanted) => job.dimensions.filter((_, at) => wanted[at] !== null).map(({ column }) => column);
 
-/** What can be charted: the job's rates, its other measures, its counts, its uploads, and its counts for each 1,000 of one `denominator`. */
-export function metrics(job, denominator) {
+/** What can be charted: the job's rates, its other measures, its counts, its uploads, and then any rates of its counts for each 1,000. */
+export function metrics(job, hasRates) {
   const { parts = [] } = parsed(job.notes);
   const measures = job.measures.map((measure) => ({ name: measure.name, measure, isRate: isRate(measure) }));
   const counts = job.counters.map(({ name }, at) => ({ name, column: at + 1 })).filter(({ name }) => !parts.includes(name));
@@ -32,10 +32,9 @@ export function metrics(job, denominator) {
     ...counts,
     uploads,
   ];
-  const unit = denominator?.replace("_", "-");
   const unused = (name) => (own.some((it) => it.name === name) ? unused(`${name}_`) : name);
-  const perThousand = ({ name, column }, rate) => ({ name: unused(`${name}_per_1000`), words: `${spaced(name)} per 1,000 ${unit}`, unit, denominator, column, rate });
-  return [...own, ...(unit ? (job.counters.length > 0 ? counts : [uploads]).map(perThousand) : [])];
+  const perThousand = ({ name, column }, rate) => ({ name: unused(`${name}_per_1000`), count: name, column, rate });
+  return [...own, ...(hasRates ? (job.counters.length > 0 ? counts : [uploads]).map(perThousand) : [])];
 }
 
 /** Whether two jobs of one name ask the same question with the same bounds, so that they can share a chart. */
@@ -64,14 +63,14 @@ const hasLabels = (wanted) => {
 };
 
 /** The report that has a row for the `wanted` cohorts together. */
-const sumFor = (job, release, wanted) => release.sums[JSON.stringify(keptBy(job, wanted))];
+export const sumFor = (job, release, wanted) => release.sums[JSON.stringify(keptBy(job, wanted))];
 
 /** The `metric` in a row of `report`, or in a difference of two. */
 function numberIn(report, row, { name, measure, column, rate }) {
-  if (rate !== undefined) return row.per_1000[rate];
+  if (rate !== undefined) return row.rates[rate];
   if (!measure) return { ...row.estimates[column], isCount: true };
   const place = report.measures.findIndex((it) => it.name === name);
-  return row.measures[place] && { ...row.measures[place], at_least: row.measures_at_least?.includes(place), isRate: isRate(measure) };
+  return row.measures[place] && { ...row.measures[place], at_least: row.measures_at_least?.includes(place), ...look(measure) };
 }
 
 /**
@@ -83,13 +82,12 @@ export function total(job, release, metric, wanted) {
   const report = sumFor(job, release, wanted);
   const row = report.rows.find(hasLabels(wanted));
   const lacks = (what) => Boolean(row?.lacks?.includes(what));
-  const marks = [...marksOf(release), lacks("values") && OUTGROWN, row?.beyond_bounds && beyondBounds(row.beyond_bounds)].filter(Boolean);
+  const marks = [...marksOf(release), lacks("values") && OUTGROWN, ...(row ? marksOfRow(report, row) : [])].filter(Boolean);
   if (!row) return { state: "withheld", marks };
   const found = numberIn(report, row, metric);
   if (!found) return { state: metric.measure && !metric.measure.hourly ? "unknown" : "no_estimate", marks };
-  if (metric.denominator && metric.denominator !== report.coverage.denominator) return { state: "other_denominator", marks };
-  const isOfFleet = metric.rate !== undefined && (metric.denominator === "check_ins" || row.base.value === report.coverage.phone_days?.value);
-  return { ...found, state: "released", atLeast: Boolean(found.at_least), lacksCohorts: lacks("cohorts"), isOfFleet, marks };
+  const isOfFleet = metric.rate === undefined ? Boolean(metric.measure?.hourly) : report.per !== "region_phone_days";
+  return { ...found, state: "released", atLeast: Boolean(found.at_least), lacksCohorts: lacks("cohorts"), isCutShort: marks.some(({ lacksHours }) => lacksHours), isOfFleet, phoneDays: row.phone_days?.value, marks };
 }
 
 /**

@@ -5,7 +5,7 @@ import { jobOf } from "../job.js";
 import { HOUR } from "../words.js";
 import { asDay, dateColumn, isByDay, undated, withoutDate } from "./days.js";
 import { withEveryRow } from "./result.js";
-import { isComparable, isSampled, keptBy, metrics, releasedValues, total, valuesOf } from "./totals.js";
+import { isComparable, isSampled, keptBy, metrics, releasedValues, sumFor, total, valuesOf } from "./totals.js";
 
 const RELEASES_ON_A_PAGE = 48;
 /** The API gives a job's list in parts of at least so many releases, but for the last. */
@@ -45,7 +45,9 @@ export async function load(series, current, query, fetched) {
   // The series differ only in their model, so they are added up by the same dimensions.
   const [{ wanted }] = chosen.series;
   await Promise.all(releases.map((release) => fetchSum(release, wanted)));
-  await fetchSum(chosen.release, chosen.by ? wanted.with(chosen.by.at, "") : wanted, chosen.series.map(({ version }) => version));
+  const versions = chosen.series.map(({ version }) => version);
+  const inTable = [wanted, ...(chosen.by && wanted[chosen.by.at] === null ? [wanted.with(chosen.by.at, "")] : [])];
+  await Promise.all(inTable.map((cohorts) => fetchSum(chosen.release, cohorts, versions)));
   const totals = (line, metric) => releases.map((release) => total(job, release, metric, line.wanted));
   // Over time a count follows the uploads, so its rate is charted unless the count itself is asked for.
   const [opening] = chosen.metrics;
@@ -56,7 +58,12 @@ export async function load(series, current, query, fetched) {
   // The numbers are worth showing even if this fails, but a front must not hide a warning by making it fail.
   const { job: id, slots, report } = chosen.release;
   const heldBack = report && !isSampled(job) && (await get(`jobs/${id}/held-back/${slots.end}`).catch(({ message }) => ({ whyUnknown: message })));
-  return { job, now, length, back, pages, releases, heldBack, rate, openingRate, ...chosen };
+  const summedBy = wanted.includes(null) && [dateColumn(logged), ...keptBy(job, wanted)].filter(Boolean);
+  // What rates are divided by, in the chart and in the table. A sum over regions has the whole fleet's phone-days.
+  const per = (release, cohorts) => release?.report && sumFor(job, release, cohorts).per;
+  const perInChart = per(releases.findLast(({ report }) => report), wanted);
+  const perInTable = per(chosen.release, inTable.at(-1)) ?? perInChart;
+  return { job, now, length, summedBy, perInChart, perInTable, back, pages, releases, heldBack, rate, openingRate, ...chosen };
 }
 
 /** The releases of `series` that start in the slot `from` or later. */
@@ -117,7 +124,7 @@ function choices(job, releases, query) {
   const newestOut = releases.findLast(({ report }) => report);
   const release = releases.find(({ slots }) => String(slots.start) === query.get("at")) ?? newestOut ?? releases.at(-1);
   // A rate comes first if the job has one, since a model that runs on more phones has more of every count.
-  const offered = metrics(job, (release.report ?? newestOut?.report)?.coverage?.denominator);
+  const offered = metrics(job, Boolean(newestOut?.report.per));
   const metric = offered.find(({ name }) => name === query.get("count")) ?? offered[0];
   const all = job.dimensions.map(({ column: name }, at) => ({ name, at, values: valuesOf(job, at, releases) }));
   const model = all.find(({ name }) => name === MODEL);

@@ -6,7 +6,7 @@ use query::Interval;
 use question::{Formula, Measure, Term, Value};
 use serde::{Deserialize, Serialize};
 
-use super::{LabelledRow, Lack, ReleaseReport};
+use super::{LabelledRow, Lack, Rate, ReleaseReport};
 
 /// One row less another, with 95% intervals.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,7 +19,10 @@ pub struct Difference {
     pub of_lower_bounds: Vec<usize>,
     /// One for each measure. `None` if either row has none.
     pub measures: Vec<Option<Interval>>,
-    /// One for each selected count, if both rows have a base.
+    /// One for each selected count, if both rows have a divisor.
+    #[serde(default)]
+    pub rates: Vec<Interval>,
+    /// The same, if both have a base.
     pub per_1000: Vec<Interval>,
     /// What either row lacks.
     pub lacks: BTreeSet<Lack>,
@@ -54,8 +57,10 @@ impl ReleaseReport {
 impl Difference {
     fn of(before: &LabelledRow, after: &LabelledRow, labels: Vec<Value>, formulas: &[Measure]) -> Self {
         let counts = before.estimates.iter().zip(&after.estimates);
-        let (measures, rates) =
-            (before.measures.iter().zip(&after.measures), before.per_1000.iter().zip(&after.per_1000));
+        let measures = before.measures.iter().zip(&after.measures);
+        let rates = |old: &[Rate], new: &[Rate]| {
+            old.iter().zip(new).map(|(old, new)| new.interval.minus(old.interval)).collect()
+        };
         let lower_bounds = counts.clone().enumerate().filter(|(_, (old, new))| old.at_least || new.at_least);
         Self {
             labels,
@@ -65,7 +70,8 @@ impl Difference {
                 .zip(formulas)
                 .map(|((old, new), it)| Some(less((*new)?, (*old)?, &it.formula)))
                 .collect(),
-            per_1000: rates.map(|(old, new)| new.interval.minus(old.interval)).collect(),
+            rates: rates(&before.rates, &after.rates),
+            per_1000: rates(&before.per_1000, &after.per_1000),
             lacks: &before.lacks | &after.lacks,
             beyond_bounds: before
                 .beyond_bounds

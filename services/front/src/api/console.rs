@@ -54,6 +54,10 @@ pub enum Prospect {
         plan: Box<Plan>,
         /// The plan in plain words.
         sections: Vec<Section>,
+        /// Of what a phone allows all jobs together, once this job and those that measure it are logged.
+        share_free: f64,
+        /// Whether this very job is logged already, so that creating it would add nothing.
+        is_logged: bool,
     },
     /// It is not.
     Mistake(SqlError),
@@ -82,6 +86,8 @@ pub struct PublicRecord {
     pub models: Vec<PublishedModel>,
     /// Every job.
     pub jobs: Vec<JobReport>,
+    /// Of what a phone allows all jobs together, in the fullest hour that is still to come.
+    pub share_free: f64,
     /// What `tally audit` says of the entries, including those that are left out above for having no effect.
     #[serde(flatten)]
     pub review: Review,

@@ -8,7 +8,7 @@ use question::{Formula, Term, Value};
 use serde::Serialize;
 use transport::Problem;
 
-use super::{Difference, Lack, ReleaseReport, ReleaseSummary, Selection};
+use super::{Difference, Lack, Limit, ReleaseReport, ReleaseSummary, Selection};
 
 /// One line of a job's list of releases.
 #[derive(Serialize)]
@@ -37,12 +37,21 @@ impl PresentedSummary {
 /// A release, or a sum of releases.
 #[derive(Serialize)]
 pub struct Presented {
+    headline: String,
     #[serde(flatten)]
     report: ReleaseReport,
     /// One for each caveat.
     explanations: Vec<String>,
+    limits: Vec<ExplainedLimit>,
     #[serde(skip_serializing_if = "Option::is_none")]
     differences: Option<Vec<Compared>>,
+}
+
+#[derive(Serialize)]
+struct ExplainedLimit {
+    #[serde(flatten)]
+    limit: Limit,
+    explanation: String,
 }
 
 #[derive(Serialize)]
@@ -114,8 +123,21 @@ impl Comparison {
 }
 
 impl Presented {
+    /// A `report` of `job`, with no differences.
+    pub fn of(job: &Job, report: ReleaseReport) -> Self {
+        let explained = |limit: Limit| ExplainedLimit { explanation: limit.explanation(), limit };
+        Self {
+            headline: report.headline().to_string(),
+            explanations: report.caveats.iter().map(Caveat::explanation).collect(),
+            limits: Limit::of(job).into_iter().map(explained).collect(),
+            differences: None,
+            report,
+        }
+    }
+
     /// If `report` is a sum, `cohorts` is the same sum by every dimension.
     pub(super) fn new(
+        job: &Job,
         report: ReleaseReport,
         comparison: Option<&Comparison>,
         cohorts: Option<&ReleaseReport>,
@@ -132,11 +154,8 @@ impl Presented {
             };
             Ok::<_, Problem>(differences.into_iter().map(compared).collect())
         };
-        Ok(Self {
-            differences: comparison.map(compare).transpose()?,
-            explanations: report.caveats.iter().map(Caveat::explanation).collect(),
-            report,
-        })
+        let differences = comparison.map(compare).transpose()?;
+        Ok(Self { differences, ..Self::of(job, report) })
     }
 }
 

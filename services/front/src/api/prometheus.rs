@@ -4,9 +4,11 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, fmt::Write};
 
+use protocol::Job;
+use query::Interval;
 use question::Value;
 
-use super::{LabelledRow, Rate, ReleaseReport};
+use super::{LabelledRow, Limit, Rate, ReleaseReport, SizedCaveat, full_name};
 
 /// Of one release. Every cohort is several series, which Prometheus keeps in memory.
 const MAX_COHORTS: usize = 1000;
@@ -24,16 +26,22 @@ const TAKEN_LABELS: [&str; 11] = [
     "alertname",
     "severity",
 ];
-/// Each metric's name and help. The first eight are for each number, and the rest for the release as a whole.
-const METRICS: [(&str, &str); 16] = [
+/// Each metric's name and help, in the order of the page.
+const METRICS: [(&str, &str); 29] = [
     ("result", "A number of the job's newest release of that many hours."),
     ("result_low", "The lower end of its 95% interval."),
     ("result_high", "The upper end of its 95% interval."),
     ("result_at_least", "Is 1 for each count that is only a lower bound."),
-    ("result_per_1000", "A count for each 1,000 phone-days or check-ins."),
+    ("result_rate", "A count for each 1,000 of what its column's name says."),
+    ("result_rate_low", "The lower end of its 95% interval."),
+    ("result_rate_high", "The upper end of its 95% interval."),
+    ("result_rate_at_least", "Is 1 for each that is only a lower bound."),
+    ("result_per_1000", "Deprecated. A count for each 1,000 phone-days or check-ins."),
     ("result_per_1000_low", "The lower end of its 95% interval."),
     ("result_per_1000_high", "The upper end of its 95% interval."),
     ("result_per_1000_at_least", "Is 1 for each that is only a lower bound."),
+    ("result_partial", "Is 1 for each cohort to which the phones that did not answer would add much."),
+    ("result_region_covered_seconds", "The time that the uploads of a cohort's region cover. A phone-day is 86,400."),
     ("result_end_seconds", "When the hours that the release covers ended."),
     ("result_threshold", "Cohorts with fewer uploads than this, after noise, are withheld."),
     ("result_missed_slots", "Hours of the release in which phones did not answer the job."),
@@ -43,18 +51,26 @@ const METRICS: [(&str, &str); 16] = [
         "result_covered_seconds",
         "The time that the uploads cover, if that is measured. A phone-day is 86,400.",
     ),
-    ("result_can_answer_ratio", "The share of phones whose SDK can answer the job, if that is known."),
+    ("result_answered_ratio", "The share of check-ins that answered the job, if that is known."),
+    ("result_answered_ratio_low", "The lower end of its 95% interval."),
+    ("result_answered_ratio_high", "The upper end of its 95% interval."),
+    ("result_can_answer_ratio", "Deprecated. The share of phones whose SDK can answer the job, if that is known."),
     ("result_caveat", "Is 1 for each thing that the numbers may lack, and their intervals do not cover."),
+    ("result_largest_caveat", "Is 1 for the caveat that the release's headline names."),
+    ("result_caveat_size_ratio", "The share of the release that a caveat concerns, if that is measured."),
+    ("result_limit_low", "The least value of a column that the job adds up. Lower ones are taken as this."),
+    ("result_limit_high", "Its greatest value. Higher ones are taken as this."),
 ];
+const SECONDS_IN_A_DAY: f64 = 86_400.0;
 
 /// One release's lines for each metric. The format wants all of a metric's lines together, whichever release they are of.
 pub struct Samples([String; METRICS.len()]);
 
 impl Samples {
-    /// Of a release of the job called `name`, from whose result so many small cohorts were `dropped`.
-    pub fn of(name: &str, report: &ReleaseReport, dropped: usize) -> Self {
+    /// Of a release of `job`, from whose result so many small cohorts were `dropped`.
+    pub fn of(job: &Job, report: &ReleaseReport, dropped: usize) -> Self {
         let mut samples = Self(Default::default());
-        let release = format!("name={},hours=\"{}\"", quoted(name), report.slots.len());
+        let release = format!("name={},hours=\"{}\"", quoted(&job.name), report.slots.len());
         let dimensions = label_names(&report.dimensions);
         let mut rows: Vec<_> = report.totals.iter().chain(&report.rows).collect();
         rows.sort_by_key(|row| Reverse(row.estimates[0].value));
@@ -69,40 +85,11 @@ impl Samples {
             if row.labels.len() < dimensions.len() {
                 cohort += ",subtotal=\"true\"";
             }
-            if row.beyond_bounds.is_some() {
-                samples.add(METRICS.len() - 1, &format!("{cohort},caveat=\"beyond_bounds\""), &[1.0]);
-            }
-            let mut taken = BTreeSet::new();
-            for (column, numbers) in numbers(report, row) {
-                let column = unused(column.to_owned(), &mut taken);
-                samples.add(0, &format!("{cohort},column={}", quoted(&column)), &numbers);
-            }
-            let mut taken = BTreeSet::new();
-            for (at, Rate { interval: it, at_least }) in report.counts().zip(&row.per_1000) {
-                let column = unused(report.columns[at].name.clone(), &mut taken);
-                let numbers: Vec<_> =
-                    [it.value, it.low, it.high].into_iter().chain(at_least.then_some(1.0)).collect();
-                let (column, denominator) = (quoted(&column), quoted(report.coverage.denominator.code()));
-                samples.add(4, &format!("{cohort},column={column},denominator={denominator}"), &numbers);
-            }
+            samples.add_row(&cohort, report, row);
         }
-        let about_the_release = [
-            report.slots.end.time(),
-            report.threshold,
-            report.hours_missed.into(),
-            report.coverage.check_ins,
-            (dropped + rows.len().saturating_sub(MAX_COHORTS)) as u64,
-        ];
-        samples.add(8, &release, &about_the_release.map(|number| number as f64));
-        let covered = report.coverage.phone_days.map(|days| days.value * 86_400.0);
-        samples.add(METRICS.len() - 3, &release, covered.as_slice());
-        samples.add(METRICS.len() - 2, &release, report.can_answer.map(|share| share.value).as_slice());
-        for caveat in &report.caveats {
-            samples.add(
-                METRICS.len() - 1,
-                &format!("{release},caveat={}", quoted(&caveat.to_string())),
-                &[1.0],
-            );
+        samples.add_release(&release, report, dropped + rows.len().saturating_sub(MAX_COHORTS));
+        for Limit { column, from, to } in Limit::of(job) {
+            samples.add("result_limit_low", &format!("{release},column={}", quoted(&column)), [from as f64, to as f64]);
         }
         samples
     }
@@ -116,26 +103,75 @@ impl Samples {
         METRICS.iter().enumerate().map(metric).collect()
     }
 
-    /// Adds a line for each of `values`, to the metrics from number `first` on.
-    fn add(&mut self, first: usize, labels: &str, values: &[f64]) {
-        for ((lines, (name, _)), value) in self.0.iter_mut().zip(METRICS).skip(first).zip(values) {
+    /// `cohort` has the row's labels.
+    fn add_row(&mut self, cohort: &str, report: &ReleaseReport, row: &LabelledRow) {
+        let counts = report.columns.iter().zip(&row.estimates).filter(|(column, _)| !column.is_part);
+        let counts =
+            counts.map(|(column, it)| (column.name.clone(), Rate { interval: it.interval(), at_least: it.at_least }));
+        let measures = report.measures.iter().zip(&row.measures).enumerate().filter_map(|(at, (measure, it))| {
+            Some((measure, Rate { interval: (*it)?, at_least: row.measures_at_least.contains(&at) }))
+        });
+        self.add_columns("result", cohort, "", counts.chain(measures.clone().map(|(it, number)| (it.name.clone(), number))));
+
+        let names = || report.counts().map(|at| &report.columns[at].name);
+        let rates = names().map(|it| report.per.name_of(it)).zip(row.rates.iter().copied());
+        let hourly = measures.filter(|(it, _)| full_name(it) != it.name).map(|(it, rate)| (full_name(it), rate));
+        self.add_columns("result_rate", cohort, "", rates.chain(hourly));
+        let denominator = format!(",denominator={}", quoted(report.coverage.denominator.code()));
+        self.add_columns("result_per_1000", cohort, &denominator, names().cloned().zip(row.per_1000.iter().copied()));
+
+        self.add("result_partial", cohort, row.partial.then_some(1.0));
+        self.add("result_region_covered_seconds", cohort, row.phone_days.map(|it| it.value * SECONDS_IN_A_DAY));
+        self.add("result_caveat", &with_caveat(cohort, "beyond_bounds"), row.beyond_bounds.map(|_| 1.0));
+    }
+
+    /// Gives each number's value and ends, and then 1 if it is only a lower bound. Its column's label comes between the others.
+    fn add_columns(&mut self, first: &str, before: &str, after: &str, numbers: impl Iterator<Item = (String, Rate)>) {
+        let mut taken = BTreeSet::new();
+        for (name, Rate { interval, at_least }) in numbers {
+            let labels = format!("{before},column={}{after}", quoted(&unused(name, &mut taken)));
+            self.add(first, &labels, with_ends(interval).into_iter().chain(at_least.then_some(1.0)));
+        }
+    }
+
+    /// `release` has its labels.
+    fn add_release(&mut self, release: &str, report: &ReleaseReport, cohorts_omitted: usize) {
+        for (metric, number) in [
+            ("result_end_seconds", report.slots.end.time()),
+            ("result_threshold", report.threshold),
+            ("result_missed_slots", report.hours_missed.into()),
+            ("result_check_ins", report.coverage.check_ins),
+            ("result_cohorts_omitted", cohorts_omitted as u64),
+        ] {
+            self.add(metric, release, [number as f64]);
+        }
+        self.add("result_covered_seconds", release, report.coverage.phone_days.map(|it| it.value * SECONDS_IN_A_DAY));
+        self.add("result_answered_ratio", release, report.answered.into_iter().flat_map(with_ends));
+        self.add("result_can_answer_ratio", release, report.can_answer.map(|share| share.value));
+        for caveat in &report.caveats {
+            self.add("result_caveat", &with_caveat(release, &caveat.to_string()), [1.0]);
+        }
+        for (place, SizedCaveat { name, size, .. }) in report.headline().caveats.into_iter().enumerate() {
+            self.add("result_largest_caveat", &with_caveat(release, &name), (place == 0).then_some(1.0));
+            self.add("result_caveat_size_ratio", &with_caveat(release, &name), size);
+        }
+    }
+
+    /// Adds a line for each of `values`, to the metric called `first` and those after it.
+    fn add(&mut self, first: &str, labels: &str, values: impl IntoIterator<Item = f64>) {
+        let metrics = self.0.iter_mut().zip(METRICS).skip_while(|(_, (name, _))| *name != first);
+        for ((lines, (name, _)), value) in metrics.zip(values) {
             _ = writeln!(lines, "tally_{name}{{{labels}}} {value}");
         }
     }
 }
 
-/// The value and the interval of each column that the job selected, and then 1 if it is only a lower bound.
-fn numbers<'a>(report: &'a ReleaseReport, row: &'a LabelledRow) -> impl Iterator<Item = (&'a str, Vec<f64>)> {
-    let counts = report.columns.iter().zip(&row.estimates).filter(|(column, _)| !column.is_part);
-    let counts = counts.map(|(column, it)| {
-        let numbers = [it.value, it.low, it.high].into_iter().chain(it.at_least.then_some(1));
-        (&*column.name, numbers.map(|it| it as f64).collect())
-    });
-    let measures = report.measures.iter().zip(&row.measures);
-    counts.chain(measures.enumerate().filter_map(|(at, (measure, it))| {
-        let at_least = row.measures_at_least.contains(&at).then_some(1.0);
-        it.map(|it| (&*measure.name, [it.value, it.low, it.high].into_iter().chain(at_least).collect()))
-    }))
+fn with_ends(Interval { value, low, high }: Interval) -> [f64; 3] {
+    [value, low, high]
+}
+
+fn with_caveat(labels: &str, caveat: &str) -> String {
+    format!("{labels},caveat={}", quoted(caveat))
 }
 
 /// One malformed or repeated label would make Prometheus drop the page, and with it every other job's results.

@@ -35,7 +35,7 @@ pub fn summed_by(query: &str, job: &CheckedJob, report: ReleaseReport) -> Result
         query if query.selection != Selection::default() => {
             Err(Problem::bad_request("bad_query", "the only parameters are `by` and `compare`"))
         }
-        SumQuery { by: None, compare, .. } => Presented::new(report, compare.as_ref(), None),
+        SumQuery { by: None, compare, .. } => Presented::new(job, report, compare.as_ref(), None),
         query => query.of([(job, &report)].into_iter(), &[]),
     }
 }
@@ -74,7 +74,33 @@ impl SumQuery {
                 .map_err(|why| Problem::bad_request("bad_query", why))
         };
         let cohorts = self.compare.as_ref().map(|_| by(None)).transpose()?;
-        Presented::new(by(self.by.as_deref())?, self.compare.as_ref(), cohorts.as_ref())
+        let sum = by(self.by.as_deref())?;
+        Presented::new(releases[0].0, sum, self.compare.as_ref(), cohorts.as_ref())
+    }
+}
+
+/// What an export holds.
+#[derive(Clone, Debug, Default)]
+pub struct ExportQuery {
+    /// The releases.
+    pub selection: Selection,
+    /// The dimensions to keep, if each release's cohorts are to be added up over the others.
+    pub by: Option<Vec<String>>,
+}
+
+impl ExportQuery {
+    /// From a query string.
+    pub fn parse(query: &str) -> Result<Self, Problem> {
+        match SumQuery::parse(query)? {
+            SumQuery { selection, by, compare: None } => Ok(Self { selection, by }),
+            _ => Err(Problem::bad_request("bad_query", "an export has no differences; give `compare` to a sum")),
+        }
+    }
+}
+
+impl From<Selection> for ExportQuery {
+    fn from(selection: Selection) -> Self {
+        Self { selection, by: None }
     }
 }
 

@@ -24,7 +24,7 @@ use tlog::Ed25519;
 use tokio::sync::MutexGuard;
 
 use super::{
-    Client, Error, Export, JobReport, JobSummary, Logged, PresentedSummary, Query, ReleaseReport,
+    Client, Error, Export, ExportQuery, JobReport, JobSummary, Logged, PresentedSummary, Query, ReleaseReport,
     ReleaseStanding, ReleaseSummary, Selection, Table, VerifiedLog, label, move_long_lists_out,
 };
 use crate::engineers::held_back;
@@ -178,11 +178,12 @@ impl VerifyingClient {
     pub async fn export(
         &self,
         series: &str,
-        selection: Selection,
+        query: ExportQuery,
     ) -> Result<(Table, Vec<ReleaseSummary>), Error> {
+        let selection = query.selection;
         let Selected { jobs, releases, not_out } = self.select(series, selection).await?;
-        let mut export =
-            Export::new(jobs.iter().map(|it| &it.job).filter(|it| selection.suits(it)), selection);
+        let suited = jobs.iter().map(|it| &it.job).filter(|it| selection.suits(it));
+        let mut export = Export::new(suited, query).map_err(Error::Refused)?;
         let unfit = || refused("it does not fit its job");
         let mut fetched = self.fetch(&jobs, &releases);
         while let Some((job, report)) = fetched.try_next().await? {

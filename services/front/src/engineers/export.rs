@@ -17,7 +17,7 @@ use super::{
     room::Room,
     series::{Listed, Series},
 };
-use crate::api::{Export, Format, ReleaseReport, ReleaseSummary, Selection, SumQuery};
+use crate::api::{Export, ExportQuery, Format, ReleaseReport, ReleaseSummary, Selection, SumQuery};
 
 /// The file is made in memory. A single release may have more, if its [`Room`] allows.
 const MAX_ROWS: usize = 1_000_000;
@@ -28,8 +28,9 @@ pub(super) async fn export(
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
     let format: Format = format.parse().map_err(|why| Problem::not_found("unknown_format", why))?;
-    let selection = Selection::parse(&query.unwrap_or_default())?;
-    let begin = |jobs: &[Arc<CheckedJob>]| Export::new(jobs.iter().map(|it| &**it), selection);
+    let query = ExportQuery::parse(&query.unwrap_or_default())?;
+    let selection = query.selection;
+    let begin = |jobs: &[Arc<CheckedJob>]| Export::new(jobs.iter().map(|it| &**it), query);
     let (export, not_out, room) =
         shared.fold(job, selection, begin, |export, job, report| export.add(job, report)).await?;
     let file = compute(move || Ok((export.finish(&not_out).ok_or_else(unfit)?.write(format), room))).await?.0;
@@ -46,7 +47,7 @@ pub(super) async fn sum(
         all.push((job.clone(), report));
         Some(())
     };
-    let (reports, not_out, _room) = shared.fold(job, query.selection, |_| Vec::new(), keep).await?;
+    let (reports, not_out, _room) = shared.fold(job, query.selection, |_| Ok(Vec::new()), keep).await?;
     compute(move || {
         Ok(Json(query.of(reports.iter().map(|(job, it)| (&**job, it)), &not_out)?).into_response())
     })
@@ -59,13 +60,13 @@ impl Shared {
         &self,
         series: String,
         selection: Selection,
-        begin: impl FnOnce(&[Arc<CheckedJob>]) -> T,
+        begin: impl FnOnce(&[Arc<CheckedJob>]) -> Result<T, Problem>,
         add: fn(&mut T, &Arc<CheckedJob>, ReleaseReport) -> Option<()>,
     ) -> Result<(T, Vec<ReleaseSummary>, Room), Problem> {
         let (mut room, reader) = (Room::wait().await?, self.clone());
         let (jobs, releases) =
             compute(move || reader.read_series(&series, |_, series| select(series, selection))).await?;
-        let (mut all, mut rows, mut domains_of) = (begin(&jobs), 0, HashMap::new());
+        let (mut all, mut rows, mut domains_of) = (begin(&jobs)?, 0, HashMap::new());
         let mut not_out = Vec::new();
         for release in releases {
             let (id, blob) = match charged(release.standing.clone()) {

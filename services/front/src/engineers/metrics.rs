@@ -92,7 +92,7 @@ impl Shared {
                 };
                 report(&release, &domains, &blob, context.clone(), choose).ok()
             });
-            let samples = result.map(|(report, dropped)| Samples::of(&release.job.name, &report, dropped));
+            let samples = result.map(|(report, dropped)| Samples::of(&release.job, &report, dropped));
             Ok(samples.map(|samples| (id, (context, samples.into()))))
         };
         compute(render).await
@@ -151,7 +151,7 @@ mod tests {
             crate::api::label_rows(&job, &domains, &release, &shown, Hash::default(), context)
         })
         .unwrap();
-        Samples::page(&[Box::new(Samples::of("a", &report, dropped))])
+        Samples::page(&[Box::new(Samples::of(&job, &report, dropped))])
     }
 
     #[test]

@@ -128,7 +128,8 @@ fn prospect(
         let why = problem.detail.split_once(": ").map_or(&*problem.detail, |(_, why)| why);
         refusal.get_or_insert(format!("counting the jobs that renew themselves, {why}"));
     }
-    Ok(Prospect::Planned { job: job.into(), sections: plan.sections(), plan: plan.into() })
+    let (sections, share_free) = (plan.sections(), neighbours.share_free_beside(&as_logged));
+    Ok(Prospect::Planned { job: job.into(), sections, plan: plan.into(), share_free, is_logged })
 }
 
 /// The job that `query` describes, and whether it is logged already. Asking twice must not spend phones' privacy

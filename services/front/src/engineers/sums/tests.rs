@@ -347,7 +347,7 @@ fn a_sum_is_beyond_bounds_if_one_of_its_parts_is() {
 fn a_replaced_jobs_having_drops_no_rows_and_each_exported_day_has_its_own_heading() {
     let fleet = [CALM, Crowd { region: 1, warned: 2000, ..CALM }];
     let jobs = ["event_date, region HAVING n > 8000", "event_date, region"].map(Jobs::grouped_by);
-    let mut export = Export::new([].into_iter(), Selection::default());
+    let mut export = Export::new([].into_iter(), Selection::default()).unwrap();
     for (day, of) in [0, 0, 1].into_iter().enumerate() {
         export.add(&jobs[of].0[0], jobs[of].week(&fleet, 0).remove(day)).unwrap();
     }
