@@ -193,7 +193,8 @@ pub fn share_free(jobs: &[Arc<CheckedJob>], renewing: &[Arc<CheckedJob>], period
     };
     let reserved = Vec::from_iter(jobs.iter().filter_map(reserved));
     // The sum rises only where a job starts.
-    let peaks = reserved.iter().map(|(slots, _)| slots.start.max(period.start)).filter(|it| period.contains(*it));
+    let peaks =
+        reserved.iter().map(|(slots, _)| slots.start.max(period.start)).filter(|it| period.contains(*it));
     let taken = |slot| reserved.iter().filter(|it| it.0.contains(slot)).map(|it| it.1).sum::<f64>();
     (1.0 - peaks.map(taken).fold(0.0, f64::max)).max(0.0)
 }

@@ -185,7 +185,9 @@ impl Census {
         let totals = |row: &Row| Vec::from_iter(row.values.iter().zip(variances).map(total));
         // Honest phones name one opaque cohort between them.
         let mut rows: BTreeMap<_, _> = match job.is_opaque() {
-            true => rows.max_by_key(|row| row.values[0]).map(|row| (Some(0), totals(row))).into_iter().collect(),
+            true => {
+                rows.max_by_key(|row| row.values[0]).map(|row| (Some(0), totals(row))).into_iter().collect()
+            }
             false => rows.map(|row| (row.cohort.number(), totals(row))).collect(),
         };
         let labels: Option<Vec<_>> = match job.dimensions.first().map(|it| &it.domain) {

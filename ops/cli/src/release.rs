@@ -7,8 +7,8 @@ use std::io::{ErrorKind, IsTerminal, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
 use front::api::{
-    self, ExportQuery, Presented, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedJob, VerifiedRelease,
-    VerifyingClient,
+    self, ExportQuery, Presented, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedJob,
+    VerifiedRelease, VerifyingClient,
 };
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
 use protocol::{Hash, Slot};
@@ -249,7 +249,9 @@ async fn sum(Sum { job, range, by, compare, json, target }: Sum) -> Result<()> {
         None => "A count is also a lower bound if its cohort was withheld from any of the releases.",
     };
     let limits: String = words::limits(job).map(|it| one_line(&it) + "\n").collect();
-    print(harmless(&format!("{title}\n\n{table}\n{limits}{lacking}\n\n{}\n", job::definition(job))).as_bytes())
+    print(
+        harmless(&format!("{title}\n\n{table}\n{limits}{lacking}\n\n{}\n", job::definition(job))).as_bytes(),
+    )
 }
 
 async fn export(Export { job, format, range, by, target }: Export) -> Result<()> {

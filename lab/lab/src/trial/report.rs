@@ -178,7 +178,8 @@ impl Report {
         let rows = keyed.into_iter().map(cohort).collect();
 
         let counts = selected_counts(&labelled).map(|at| &labelled.columns[at].name);
-        let counts = counts.map(|name| Column { name: name.clone(), heading: name.clone(), kind: Kind::Count });
+        let counts =
+            counts.map(|name| Column { name: name.clone(), heading: name.clone(), kind: Kind::Count });
         let measures = labelled.measures.iter().map(|it| Column {
             name: it.name.clone(),
             heading: full_name(it),
@@ -297,7 +298,9 @@ impl Cohort {
             dimensions: &release.dimensions,
             labels: &row.labels,
             count: &|at| truth.get(at).copied().map(Interval::exactly),
-            measure: &|name| true_measure(notes.measures.iter().position(|it| it.name == name)?).map(Interval::exactly),
+            measure: &|name| {
+                true_measure(notes.measures.iter().position(|it| it.name == name)?).map(Interval::exactly)
+            },
         };
         let measures =
             row.measures.iter().copied().zip(release.measures.iter().map(|it| match &it.formula {
@@ -361,7 +364,9 @@ fn counts_behind(formula: &Formula, notes: &Notes) -> Option<Vec<usize>> {
         Formula::Percentile { buckets, .. } => Some(buckets.clone()),
         Formula::Arithmetic(term) => term.nodes().into_iter().find_map(|operand| match operand {
             Term::Count(at @ 1..) => Some(vec![*at]),
-            Term::Measure(name) => counts_behind(&notes.measures.iter().find(|it| it.name == *name)?.formula, notes),
+            Term::Measure(name) => {
+                counts_behind(&notes.measures.iter().find(|it| it.name == *name)?.formula, notes)
+            }
             _ => None,
         }),
     }

@@ -68,7 +68,8 @@ pub fn notes(report: &Report) -> Vec<String> {
         "Each released number has a 95% interval. The true one beside it has no bounds, meter or noise."
             .into(),
     );
-    let Shares { column, is_measure, released, cut_by_bounds, held_back_by_meters, in_withheld_cohorts } = &report.shares;
+    let Shares { column, is_measure, released, cut_by_bounds, held_back_by_meters, in_withheld_cohorts } =
+        &report.shares;
     if report.cohorts_released + report.cohorts_withheld == 0 {
         notes.push("No event matched the job, so the release is empty.".into());
         return notes;

@@ -12,8 +12,8 @@ use axum::{
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, ExportQuery, Format, JobReport, Presented, PresentedSummary, Query, SumQuery, UnknownShare,
-    VerifiedLog, VerifyingClient, page_start, summed_by,
+    Client, Error, ExportQuery, Format, JobReport, Presented, PresentedSummary, Query, SumQuery,
+    UnknownShare, VerifiedLog, VerifyingClient, page_start, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
 use query::{HeldBack, Schema};

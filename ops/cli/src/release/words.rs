@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{Coverage, Difference, Estimate, LabelledRow, Lack, Limit, Rate, ReleaseReport, full_name, percent};
+use front::api::{
+    Coverage, Difference, Estimate, LabelledRow, Lack, Limit, Rate, ReleaseReport, full_name, percent,
+};
 use protocol::Job;
 use query::Interval;
 use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question, Term, Value};
@@ -25,7 +27,8 @@ pub fn as_table(report: &ReleaseReport) -> String {
     let is_any_beyond = is_any_beyond(report);
     let rates: Vec<_> = report.counts().map(|at| report.per.name_of(&report.columns[at].name)).collect();
     let shown = || report.rows.iter().chain(&report.totals);
-    let (has_days, is_any_partial) = (shown().any(|it| it.phone_days.is_some()), shown().any(|it| it.partial));
+    let (has_days, is_any_partial) =
+        (shown().any(|it| it.phone_days.is_some()), shown().any(|it| it.partial));
     let line = |row: &LabelledRow| {
         let labels = labels(&row.labels, report.dimensions.len());
         let measures = report.measures.iter().zip(&row.measures).enumerate().map(|(at, (it, found))| {
@@ -36,7 +39,8 @@ pub fn as_table(report: &ReleaseReport) -> String {
         let beyond = is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds));
         let rates = (0..rates.len()).map(|at| row.rates.get(at).map_or("unknown".into(), rate));
         let days = has_days.then(|| row.phone_days.map(|it| format!("{:.0}", it.value)).unwrap_or_default());
-        let share = report.answered.filter(|_| row.partial).map(|it| format!("{} answered", percent(it.value)));
+        let share =
+            report.answered.filter(|_| row.partial).map(|it| format!("{} answered", percent(it.value)));
         let numbers = selected(report, row).map(count).chain(measures).chain(beyond).chain(rates);
         labels.chain(numbers).chain(days).chain(is_any_partial.then(|| share.unwrap_or_default())).collect()
     };
@@ -164,7 +168,11 @@ fn footer(report: &ReleaseReport) -> String {
             .chain(report.measures.iter().filter_map(hourly))
             .chain([coverage(report)])
             .chain(withheld(report));
-    [headline(report), usual.collect::<Vec<_>>().join(" ")].into_iter().chain(faults(report)).collect::<Vec<_>>().join("\n")
+    [headline(report), usual.collect::<Vec<_>>().join(" ")]
+        .into_iter()
+        .chain(faults(report))
+        .collect::<Vec<_>>()
+        .join("\n")
 }
 
 fn headline(report: &ReleaseReport) -> String {
@@ -179,7 +187,9 @@ fn coverage(ReleaseReport { coverage, slots, .. }: &ReleaseReport) -> String {
         let (percent, days) = (100.0 * change as f64 / before as f64, slots.len().div_ceil(24));
         text += &format!(" ({change} or {percent:.0}% {way} than {days} day(s) before)");
     }
-    text.extend(phone_days.map(|it| format!(", which cover {:.0} ± {:.0} phone-days", it.value, it.high - it.value)));
+    text.extend(
+        phone_days.map(|it| format!(", which cover {:.0} ± {:.0} phone-days", it.value, it.high - it.value)),
+    );
     text + ". The numbers are of the phones that answered."
 }
 

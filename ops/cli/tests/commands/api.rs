@@ -140,14 +140,19 @@ async fn exports_have_stable_columns_and_load_in_pandas_and_duckdb() {
                    warnings,warnings_low,warnings_high,uploads_,uploads_low_,uploads_high_,\
                    can_answer,uploads_at_least,warnings_at_least,uploads_at_least_,check_ins,denominator,base,\
                    warnings_per_1000,warnings_per_1000_low,warnings_per_1000_high,warnings_per_1000_at_least,\
-                   uploads_per_1000,uploads_per_1000_low,uploads_per_1000_high,uploads_per_1000_at_least";
+                   uploads_per_1000,uploads_per_1000_low,uploads_per_1000_high,uploads_per_1000_at_least,\
+                   warnings_per_1000_check_ins,warnings_per_1000_check_ins_low,warnings_per_1000_check_ins_high,warnings_per_1000_check_ins_at_least,\
+                   uploads_per_1000_check_ins,uploads_per_1000_check_ins_low,uploads_per_1000_check_ins_high,uploads_per_1000_check_ins_at_least,\
+                   answered,answered_low,answered_high,partial,limits,headline";
+    let who =
+        ",,,0,,\"An unknown share of 4 check-ins answered. Largest of 2 caveats: bounded, of unknown size.\"";
     let id = site.deployment().api(api::Role::Reader).unwrap().jobs().await.unwrap()[0].id;
     let both_hours = format!(
         "{heading}\n\
          {id},0,2030-01-01T00:00:00Z,2030-01-01T02:00:00Z,0,bounded older_apps,2,NA,3,3,3,6,6,6,9,9,9,1.0,1,1,1,\
-         4,check_ins,4.0,1500.0,1500.0,1500.0,1,2250.0,2250.0,2250.0,1\n\
+         4,check_ins,4.0,1500.0,1500.0,1500.0,1,2250.0,2250.0,2250.0,1,1500.0,1500.0,1500.0,1,2250.0,2250.0,2250.0,1,{who}\n\
          {id},0,2030-01-01T00:00:00Z,2030-01-01T02:00:00Z,0,bounded older_apps,2,\"a, \"\"b\"\"\",1,1,1,2,2,2,3,3,3,1.0,1,1,1,\
-         4,check_ins,4.0,500.0,500.0,500.0,1,750.0,750.0,750.0,1\n"
+         4,check_ins,4.0,500.0,500.0,500.0,1,750.0,750.0,750.0,1,500.0,500.0,500.0,1,750.0,750.0,750.0,1,{who}\n"
     );
     assert_eq!(site.ok("release export sites --hours 2"), both_hours);
     assert_eq!(site.ok("release get sites 2 --format csv"), both_hours);

@@ -68,6 +68,8 @@ async fn a_successor_hides_nothing_and_one_export_covers_both() {
     check_in(&stage, second, START.plus(24)).await;
     stage.advance_to(START.plus(37)).await;
     site.ok("release get sites 3 --wait");
+    let who =
+        ",,,0,,\"An unknown share of 1 check-ins answered. Largest of 2 caveats: bounded, of unknown size.\"";
     // A column that only one of the jobs has is empty in the other's rows.
     assert_eq!(
         site.ok("release export sites"),
@@ -75,10 +77,13 @@ async fn a_successor_hides_nothing_and_one_export_covers_both() {
             "job_id,subtotal,release_start,release_end,hours_missed,caveats,site,uploads,uploads_low,uploads_high,\
              warnings,warnings_low,warnings_high,can_answer,uploads_at_least,warnings_at_least,\
              check_ins,denominator,base,warnings_per_1000,warnings_per_1000_low,warnings_per_1000_high,warnings_per_1000_at_least,\
-             shown,shown_low,shown_high,shown_at_least,shown_per_1000,shown_per_1000_low,shown_per_1000_high,shown_per_1000_at_least\n\
-             {first},0,{row},1.0,1,1,1,check_ins,1.0,2000.0,2000.0,2000.0,1,,,,,,,,\n\
+             shown,shown_low,shown_high,shown_at_least,shown_per_1000,shown_per_1000_low,shown_per_1000_high,shown_per_1000_at_least,\
+             warnings_per_1000_check_ins,warnings_per_1000_check_ins_low,warnings_per_1000_check_ins_high,warnings_per_1000_check_ins_at_least,\
+             answered,answered_low,answered_high,partial,limits,headline,\
+             shown_per_1000_check_ins,shown_per_1000_check_ins_low,shown_per_1000_check_ins_high,shown_per_1000_check_ins_at_least\n\
+             {first},0,{row},1.0,1,1,1,check_ins,1.0,2000.0,2000.0,2000.0,1,,,,,,,,,2000.0,2000.0,2000.0,1,{who},,,,\n\
              {second},0,2030-01-02T00:00:00Z,2030-01-02T12:00:00Z,0,bounded older_apps,a,1,1,1,,,,1.0,1,,\
-             1,check_ins,1.0,,,,,2,2,2,1,2000.0,2000.0,2000.0,1\n"
+             1,check_ins,1.0,,,,,2,2,2,1,2000.0,2000.0,2000.0,1,,,,,{who},2000.0,2000.0,2000.0,1\n"
         )
     );
     assert_eq!(site.ok(&format!("release export {}", second.short())).lines().count(), 2, "an id is one job");

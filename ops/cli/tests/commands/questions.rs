@@ -90,8 +90,8 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     assert!(has_row(&difference, "(all) +0 ± 0 +0 ± 0 -40% ("), "{difference}");
     let csv = stage.site.ok("release export rates");
     let last = ",overruled,overruled_low,overruled_high,can_answer,uploads_at_least,warnings_at_least,\
-                check_ins,denominator,base,warnings_per_1000,warnings_per_1000_low,warnings_per_1000_high,warnings_per_1000_at_least";
-    assert!(csv.lines().next().unwrap().ends_with(last), "{csv}");
+                check_ins,denominator,base,warnings_per_1000,warnings_per_1000_low,warnings_per_1000_high,warnings_per_1000_at_least,";
+    assert!(csv.lines().next().unwrap().contains(last), "{csv}");
     assert!(csv.contains(",4,,40,40,40,40,40,40,4,4,4,0.1,") && csv.contains(",,,80,80,80,"), "{csv}");
     assert!(stage.site.output("release export rates --format parquet").0.starts_with(b"PAR1"));
     // The example adds up the released cohorts, and not their subtotals too.
@@ -124,7 +124,7 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     let phones = stage.site.ok("release export phones");
     assert!(phones.lines().count() > 1 && !phones.contains("older_apps"), "{phones}");
     for row in [
-        "hours_ago uploads reports reports_per_hour_per_1000",
+        "hours_ago uploads reports reports_per_hour_per_1000_fleet_phones",
         "3 at least 40 ± 0 at least 40 ± 0 at least",
         "4 at least 40 ± 0 at least 40 ± 0 at least",
     ] {

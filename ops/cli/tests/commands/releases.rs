@@ -169,7 +169,9 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     let csv = site.ok("release get sites --format csv");
     let heading = "job_id,subtotal,release_start,release_end,hours_missed,caveats,model_version,site,\
                    uploads,uploads_low,uploads_high,warnings,warnings_low,warnings_high,can_answer,uploads_at_least,warnings_at_least,\
-                   check_ins,denominator,base,warnings_per_1000,warnings_per_1000_low,warnings_per_1000_high,warnings_per_1000_at_least";
+                   check_ins,denominator,base,warnings_per_1000,warnings_per_1000_low,warnings_per_1000_high,warnings_per_1000_at_least,\
+                   warnings_per_1000_check_ins,warnings_per_1000_check_ins_low,warnings_per_1000_check_ins_high,warnings_per_1000_check_ins_at_least,\
+                   answered,answered_low,answered_high,partial,limits,headline";
     let when = "2030-01-01T00:00:00Z,2030-01-01T02:00:00Z,0";
     assert!(
         csv.starts_with(&format!(

@@ -70,13 +70,26 @@ fn every_example_job_can_be_tried_with_no_deployment() {
 fn a_job_that_selects_no_count_has_the_shares_of_the_rows_behind_its_numbers() {
     let site = Site::empty();
     // Each phone is in two cohorts and draws one, so half of the true `uploads` is never sent.
-    let rows = (0..4000).map(|row| format!("p{},{},trusted,700\n", row / 2, ["stranger", "contact"][row % 2]));
-    fs::write(site.path("events.csv"), format!("phone,sender,action,confidence\n{}", String::from_iter(rows))).unwrap();
-    for number in ["COUNTIF(action = 'trusted') / COUNT(*)", "AVG(confidence)", "2 * AVG(confidence)", "COUNT(*) / 24"] {
+    let rows =
+        (0..4000).map(|row| format!("p{},{},trusted,700\n", row / 2, ["stranger", "contact"][row % 2]));
+    fs::write(
+        site.path("events.csv"),
+        format!("phone,sender,action,confidence\n{}", String::from_iter(rows)),
+    )
+    .unwrap();
+    for number in
+        ["COUNTIF(action = 'trusted') / COUNT(*)", "AVG(confidence)", "2 * AVG(confidence)", "COUNT(*) / 24"]
+    {
         write_job(&site, "epsilon = 3", &format!("sender, {number} AS x FROM warnings GROUP BY 1"));
         let words = site.ok("job try job.sql --events events.csv");
-        assert!(words.contains("total behind x was released. The bounds on each phone cut 0.0%"), "{number}: {words}");
-        assert!(words.contains("\n100.0% of 2000 check-ins answered.") && !words.contains("To cut less"), "{words}");
+        assert!(
+            words.contains("total behind x was released. The bounds on each phone cut 0.0%"),
+            "{number}: {words}"
+        );
+        assert!(
+            words.contains("\n100.0% of 2000 check-ins answered.") && !words.contains("To cut less"),
+            "{words}"
+        );
     }
 }
 
@@ -135,7 +148,10 @@ fn a_files_events_meet_the_bounds_the_threshold_and_fresh_noise() {
         has_row(&words, "contact withheld 99") && words.contains("2030-01-31 00:00 to 2030-02-01 00:00"),
         "{words}"
     );
-    assert!(words.contains(" bounded, 32.3% of the true total.") && words.contains("Limit: confidence runs"), "{words}");
+    assert!(
+        words.contains(" bounded, 32.3% of the true total.") && words.contains("Limit: confidence runs"),
+        "{words}"
+    );
     let scaled = tried(&site, "job.sql --events events.csv --scale 10");
     assert!((number(&scaled, "/rows/1/numbers/0/released/value") - 990.0).abs() <= 60.0, "{scaled}");
     assert!(scaled["notes"].to_string().contains("Each phone was counted 10 times"));

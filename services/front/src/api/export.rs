@@ -101,7 +101,8 @@ impl Export {
     /// The dimensions of `job` that are not added up over. The day of the event never is.
     fn kept(&self, job: &Job) -> Vec<String> {
         let date = ByDay::of(job).map(|it| it.dimension);
-        let is_kept = |at, name| Some(at) == date || self.query.by.as_ref().is_none_or(|by| by.contains(name));
+        let is_kept =
+            |at, name| Some(at) == date || self.query.by.as_ref().is_none_or(|by| by.contains(name));
         let kept = job.dimensions.iter().enumerate().filter(|(at, it)| is_kept(*at, &it.column));
         kept.map(|(_, it)| it.column.clone()).collect()
     }

@@ -52,14 +52,19 @@ impl ReleaseReport {
         let missed = f64::from(self.hours_missed) / f64::from(self.slots.len());
         let mut caveats = Vec::from_iter(self.caveats.iter().map(sized));
         caveats.extend(measured("hours_missed", missed, "of its hours"));
-        caveats.extend(measured("beyond_bounds", self.share_beyond_bounds(), "of the uploads in its worst row"));
+        caveats.extend(measured(
+            "beyond_bounds",
+            self.share_beyond_bounds(),
+            "of the uploads in its worst row",
+        ));
         caveats.sort_by(|a, b| b.rank.total_cmp(&a.rank));
         Headline { check_ins: self.coverage.check_ins, answered: self.answered, caveats }
     }
 
     fn share_beyond_bounds(&self) -> f64 {
         let rows = self.rows.iter().chain(&self.totals);
-        let shares = rows.filter_map(|it| Some(it.beyond_bounds? as f64 / it.estimates.first()?.value.max(1) as f64));
+        let shares =
+            rows.filter_map(|it| Some(it.beyond_bounds? as f64 / it.estimates.first()?.value.max(1) as f64));
         shares.fold(0.0, f64::max).min(1.0)
     }
 }
@@ -95,10 +100,16 @@ impl fmt::Display for Headline {
         match self.answered.map(|it| [it.value, it.low, it.high].map(percent)) {
             _ if check_ins == 0 => write!(f, "No phone checked in."),
             None => write!(f, "An unknown share of {check_ins} check-ins answered."),
-            Some([value, low, high]) if low == high => write!(f, "{value} of {check_ins} check-ins answered."),
-            Some([value, low, high]) => write!(f, "{value} ({low} to {high}) of {check_ins} check-ins answered."),
+            Some([value, low, high]) if low == high => {
+                write!(f, "{value} of {check_ins} check-ins answered.")
+            }
+            Some([value, low, high]) => {
+                write!(f, "{value} ({low} to {high}) of {check_ins} check-ins answered.")
+            }
         }?;
-        let Some(SizedCaveat { name, size, of, .. }) = self.caveats.first() else { return write!(f, " No caveats.") };
+        let Some(SizedCaveat { name, size, of, .. }) = self.caveats.first() else {
+            return write!(f, " No caveats.");
+        };
         match self.caveats.len() {
             1 => write!(f, " Caveat: {name}, "),
             all => write!(f, " Largest of {all} caveats: {name}, "),

@@ -41,7 +41,10 @@ const METRICS: [(&str, &str); 29] = [
     ("result_per_1000_high", "The upper end of its 95% interval."),
     ("result_per_1000_at_least", "Is 1 for each that is only a lower bound."),
     ("result_partial", "Is 1 for each cohort to which the phones that did not answer would add much."),
-    ("result_region_covered_seconds", "The time that the uploads of a cohort's region cover. A phone-day is 86,400."),
+    (
+        "result_region_covered_seconds",
+        "The time that the uploads of a cohort's region cover. A phone-day is 86,400.",
+    ),
     ("result_end_seconds", "When the hours that the release covers ended."),
     ("result_threshold", "Cohorts with fewer uploads than this, after noise, are withheld."),
     ("result_missed_slots", "Hours of the release in which phones did not answer the job."),
@@ -54,7 +57,10 @@ const METRICS: [(&str, &str); 29] = [
     ("result_answered_ratio", "The share of check-ins that answered the job, if that is known."),
     ("result_answered_ratio_low", "The lower end of its 95% interval."),
     ("result_answered_ratio_high", "The upper end of its 95% interval."),
-    ("result_can_answer_ratio", "Deprecated. The share of phones whose SDK can answer the job, if that is known."),
+    (
+        "result_can_answer_ratio",
+        "Deprecated. The share of phones whose SDK can answer the job, if that is known.",
+    ),
     ("result_caveat", "Is 1 for each thing that the numbers may lack, and their intervals do not cover."),
     ("result_largest_caveat", "Is 1 for the caveat that the release's headline names."),
     ("result_caveat_size_ratio", "The share of the release that a caveat concerns, if that is measured."),
@@ -89,7 +95,11 @@ impl Samples {
         }
         samples.add_release(&release, report, dropped + rows.len().saturating_sub(MAX_COHORTS));
         for Limit { column, from, to } in Limit::of(job) {
-            samples.add("result_limit_low", &format!("{release},column={}", quoted(&column)), [from as f64, to as f64]);
+            samples.add(
+                "result_limit_low",
+                &format!("{release},column={}", quoted(&column)),
+                [from as f64, to as f64],
+            );
         }
         samples
     }
@@ -106,27 +116,50 @@ impl Samples {
     /// `cohort` has the row's labels.
     fn add_row(&mut self, cohort: &str, report: &ReleaseReport, row: &LabelledRow) {
         let counts = report.columns.iter().zip(&row.estimates).filter(|(column, _)| !column.is_part);
-        let counts =
-            counts.map(|(column, it)| (column.name.clone(), Rate { interval: it.interval(), at_least: it.at_least }));
-        let measures = report.measures.iter().zip(&row.measures).enumerate().filter_map(|(at, (measure, it))| {
-            Some((measure, Rate { interval: (*it)?, at_least: row.measures_at_least.contains(&at) }))
+        let counts = counts.map(|(column, it)| {
+            (column.name.clone(), Rate { interval: it.interval(), at_least: it.at_least })
         });
-        self.add_columns("result", cohort, "", counts.chain(measures.clone().map(|(it, number)| (it.name.clone(), number))));
+        let measures =
+            report.measures.iter().zip(&row.measures).enumerate().filter_map(|(at, (measure, it))| {
+                Some((measure, Rate { interval: (*it)?, at_least: row.measures_at_least.contains(&at) }))
+            });
+        self.add_columns(
+            "result",
+            cohort,
+            "",
+            counts.chain(measures.clone().map(|(it, number)| (it.name.clone(), number))),
+        );
 
         let names = || report.counts().map(|at| &report.columns[at].name);
         let rates = names().map(|it| report.per.name_of(it)).zip(row.rates.iter().copied());
-        let hourly = measures.filter(|(it, _)| full_name(it) != it.name).map(|(it, rate)| (full_name(it), rate));
+        let hourly =
+            measures.filter(|(it, _)| full_name(it) != it.name).map(|(it, rate)| (full_name(it), rate));
         self.add_columns("result_rate", cohort, "", rates.chain(hourly));
         let denominator = format!(",denominator={}", quoted(report.coverage.denominator.code()));
-        self.add_columns("result_per_1000", cohort, &denominator, names().cloned().zip(row.per_1000.iter().copied()));
+        self.add_columns(
+            "result_per_1000",
+            cohort,
+            &denominator,
+            names().cloned().zip(row.per_1000.iter().copied()),
+        );
 
         self.add("result_partial", cohort, row.partial.then_some(1.0));
-        self.add("result_region_covered_seconds", cohort, row.phone_days.map(|it| it.value * SECONDS_IN_A_DAY));
+        self.add(
+            "result_region_covered_seconds",
+            cohort,
+            row.phone_days.map(|it| it.value * SECONDS_IN_A_DAY),
+        );
         self.add("result_caveat", &with_caveat(cohort, "beyond_bounds"), row.beyond_bounds.map(|_| 1.0));
     }
 
     /// Gives each number's value and ends, and then 1 if it is only a lower bound. Its column's label comes between the others.
-    fn add_columns(&mut self, first: &str, before: &str, after: &str, numbers: impl Iterator<Item = (String, Rate)>) {
+    fn add_columns(
+        &mut self,
+        first: &str,
+        before: &str,
+        after: &str,
+        numbers: impl Iterator<Item = (String, Rate)>,
+    ) {
         let mut taken = BTreeSet::new();
         for (name, Rate { interval, at_least }) in numbers {
             let labels = format!("{before},column={}{after}", quoted(&unused(name, &mut taken)));
@@ -145,7 +178,11 @@ impl Samples {
         ] {
             self.add(metric, release, [number as f64]);
         }
-        self.add("result_covered_seconds", release, report.coverage.phone_days.map(|it| it.value * SECONDS_IN_A_DAY));
+        self.add(
+            "result_covered_seconds",
+            release,
+            report.coverage.phone_days.map(|it| it.value * SECONDS_IN_A_DAY),
+        );
         self.add("result_answered_ratio", release, report.answered.into_iter().flat_map(with_ends));
         self.add("result_can_answer_ratio", release, report.can_answer.map(|share| share.value));
         for caveat in &report.caveats {

@@ -93,7 +93,10 @@ impl ExportQuery {
     pub fn parse(query: &str) -> Result<Self, Problem> {
         match SumQuery::parse(query)? {
             SumQuery { selection, by, compare: None } => Ok(Self { selection, by }),
-            _ => Err(Problem::bad_request("bad_query", "an export has no differences; give `compare` to a sum")),
+            _ => Err(Problem::bad_request(
+                "bad_query",
+                "an export has no differences; give `compare` to a sum",
+            )),
         }
     }
 }

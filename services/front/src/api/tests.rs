@@ -10,14 +10,19 @@ const TWO_THIRDS: Interval = Interval { value: 0.667, low: 0.65, high: 0.684 };
 
 fn job(what: &str) -> CheckedJob {
     let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {what}");
-    query::compile("a", &sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap().check_for(false).unwrap()
+    query::compile("a", &sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0))
+        .unwrap()
+        .check_for(false)
+        .unwrap()
 }
 
 /// Of the job's first two cohorts, with no caveats.
 fn release(job: &CheckedJob) -> ReleaseReport {
     let domains = Vec::from_iter(job.dimensions.iter().map(|it| it.domain.clone()));
-    let values = |count| Vec::from_iter(job.counters.iter().map(|it| if it.name == "cut" { 0 } else { count }));
-    let row = |cohort: u64, count| Row { cohort: cohort.into(), values: [vec![count], values(count)].concat() };
+    let values =
+        |count| Vec::from_iter(job.counters.iter().map(|it| if it.name == "cut" { 0 } else { count }));
+    let row =
+        |cohort: u64, count| Row { cohort: cohort.into(), values: [vec![count], values(count)].concat() };
     let rows = vec![row(0, 40_000), row(1, 10_000)];
     let release = Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 24), rows };
     let coverage = Coverage { check_ins: 1_000_000, ..Coverage::default() };
@@ -76,7 +81,8 @@ fn the_headline_says_who_answered_and_names_the_largest_caveat() {
 #[test]
 fn every_format_has_the_headline_the_partial_rows_their_phone_days_and_the_limits() {
     let job = job("region, SUM(score) AS scores FROM warnings WHERE sender LIKE 's%' GROUP BY 1");
-    let mut report = ReleaseReport { answered: Some(TWO_THIRDS), caveats: vec![Caveat::Partial], ..release(&job) };
+    let mut report =
+        ReleaseReport { answered: Some(TWO_THIRDS), caveats: vec![Caveat::Partial], ..release(&job) };
     (report.rows[0].partial, report.rows[0].phone_days) = (true, Some(Interval::exactly(500.0)));
     let headline = report.headline().to_string();
 
@@ -86,7 +92,8 @@ fn every_format_has_the_headline_the_partial_rows_their_phone_days_and_the_limit
     assert_eq!(json!([limit["column"], limit["from"], limit["to"]]), json!(["score", 5, 9]));
 
     let names = ["headline", "answered", "answered_low", "limits", "partial", "region_phone_days"];
-    let rows = Vec::from_iter(exported(&job, report.clone(), "").iter().map(|row| json!(names.map(|it| &row[it]))));
+    let rows =
+        Vec::from_iter(exported(&job, report.clone(), "").iter().map(|row| json!(names.map(|it| &row[it]))));
     let expected = |partial, days: Option<f64>| json!([headline, 0.667, 0.65, "score:5..9", partial, days]);
     assert_eq!(rows, [expected(1, Some(500.0)), expected(0, None)]);
     let mut table = Table::default();
@@ -119,12 +126,16 @@ fn a_rate_is_named_by_its_job_alone_and_is_empty_where_the_old_one_falls_back() 
     ] {
         let job = job(what);
         let names = heading(&[&job], by);
-        let rates = names.iter().filter(|it| it.ends_with("_phone_days_low") || it.ends_with("_check_ins_low"));
+        let rates =
+            names.iter().filter(|it| it.ends_with("_phone_days_low") || it.ends_with("_check_ins_low"));
         assert!(rates.eq([&format!("{name}_low")]), "{what}: {names:?}");
         // Nothing measures this release's phone-days.
         let row = &exported(&job, release(&job), by)[0];
         assert!(row["n_per_1000"].is_f64() && row["denominator"] == "check_ins", "{row}");
-        assert_eq!(row[name], if name.ends_with("check_ins") { row["n_per_1000"].clone() } else { Json::Null });
+        assert_eq!(
+            row[name],
+            if name.ends_with("check_ins") { row["n_per_1000"].clone() } else { Json::Null }
+        );
     }
     let job = job("region, COUNT(*) AS n FROM check_ins GROUP BY 1");
     let line = r#"tally_result_rate{name="a",hours="24",region="IN",column="n_per_1000_check_ins"} 40"#;
@@ -138,7 +149,9 @@ fn an_estimate_for_each_hour_says_that_it_is_of_the_whole_fleet_and_keeps_its_ol
     let value = &row["n_per_hour_per_1000_fleet_phones"];
     assert!(value.is_f64() && *value == row["n_per_hour_per_1000"], "{row}");
     for (metric, name) in [("result", "per_1000"), ("result_rate", "per_1000_fleet_phones")] {
-        let line = format!(r#"tally_{metric}{{name="a",hours="24",region="IN",column="n_per_hour_{name}"}} {value}"#);
+        let line = format!(
+            r#"tally_{metric}{{name="a",hours="24",region="IN",column="n_per_hour_{name}"}} {value}"#
+        );
         assert!(page.contains(&line), "{line} is not in {page}");
     }
 }
@@ -158,7 +171,8 @@ fn the_columns_that_earlier_releases_exported_keep_their_names_and_places() {
 fn an_export_by_some_dimensions_has_the_sums_numbers() {
     let job = job("platform, sender, COUNT(*) AS n FROM warnings GROUP BY 1, 2");
     let by = ["platform".to_owned()];
-    let total = sum(&[(&job, &release(&job))], &[], Some(&by), Selection::default()).unwrap().rows[0].estimates[1];
+    let total =
+        sum(&[(&job, &release(&job))], &[], Some(&by), Selection::default()).unwrap().rows[0].estimates[1];
     let [row] = &exported(&job, release(&job), "by=platform")[..] else { panic!("it has several rows") };
     assert_eq!(
         json!([row["platform"], row.get("sender"), row["subtotal"], row["n"], row["n_high"]]),

@@ -24,8 +24,9 @@ use tlog::Ed25519;
 use tokio::sync::MutexGuard;
 
 use super::{
-    Client, Error, Export, ExportQuery, JobReport, JobSummary, Logged, PresentedSummary, Query, ReleaseReport,
-    ReleaseStanding, ReleaseSummary, Selection, Table, VerifiedLog, label, move_long_lists_out,
+    Client, Error, Export, ExportQuery, JobReport, JobSummary, Logged, PresentedSummary, Query,
+    ReleaseReport, ReleaseStanding, ReleaseSummary, Selection, Table, VerifiedLog, label,
+    move_long_lists_out,
 };
 use crate::engineers::held_back;
 

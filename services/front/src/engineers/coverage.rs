@@ -55,7 +55,8 @@ impl Logged {
         caveats.extend(schema.into_iter().flat_map(|schema| Caveat::outgrown(job, schema)));
         caveats.extend(schema.and_then(|schema| Caveat::miscompiled(job, schema)));
         caveats.extend(Caveat::domains_off(job, schema));
-        let is_unverified = |it: &Slot| ledger_client::unverified::is_any_of(catalog, Slots::starting(*it, 1));
+        let is_unverified =
+            |it: &Slot| ledger_client::unverified::is_any_of(catalog, Slots::starting(*it, 1));
         let hours_unverified = slots.iter().filter(is_unverified).count() as u32;
         caveats.extend((hours_unverified > 0).then_some(Caveat::Unverified));
         let earlier = Slots::starting(
@@ -132,7 +133,9 @@ impl Logged {
         context.can_answer = least(parts.iter().map(|it| census(it).and_then(|it| it.0.share(it.1))));
         coverage.has_schema = least(parts.iter().map(|part| {
             let counted = Notes::of(job).schema_size.and_then(|size| reading.with_schema(part, size));
-            counted.filter(|it| coverage::is_nearly_all(*it)).or_else(|| census(part)?.0.share_with_schema_of(job))
+            counted
+                .filter(|it| coverage::is_nearly_all(*it))
+                .or_else(|| census(part)?.0.share_with_schema_of(job))
         }));
 
         let is_pending = has_days && awaits_days || parts.iter().any(|it| reading.awaits(it));
@@ -163,7 +166,8 @@ impl Coverage {
         }
         if parts.clone().all(|it| !it.censuses.is_empty() || it.check_ins == 0) {
             let all = parts.clone().flat_map(|it| &it.censuses);
-            let in_order: BTreeMap<_, _> = all.map(|it| ((it.slots.start, Reverse(it.slots.end)), it)).collect();
+            let in_order: BTreeMap<_, _> =
+                all.map(|it| ((it.slots.start, Reverse(it.slots.end)), it)).collect();
             for census in in_order.into_values() {
                 if sum.censuses.last().is_none_or(|last| last.slots.end <= census.slots.start) {
                     sum.censuses.push(census.clone());
@@ -246,5 +250,7 @@ fn extra_hours(catalog: &Catalog, slots: Slots) -> f64 {
 fn lost_slots(catalog: &Catalog, slots: Slots) -> BTreeSet<Slot> {
     let keys = catalog.keys().filter(|key| key.slots.overlaps(slots));
     let all = keys.flat_map(|key| key.slots.within(slots).iter().map(move |slot| (key, slot)));
-    all.filter(|(key, slot)| catalog.closing(&key.public, *slot) == Some(Closing::Lost)).map(|it| it.1).collect()
+    all.filter(|(key, slot)| catalog.closing(&key.public, *slot) == Some(Closing::Lost))
+        .map(|it| it.1)
+        .collect()
 }

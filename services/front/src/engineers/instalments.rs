@@ -78,7 +78,10 @@ impl LabelledRow {
             let Interval { value, high, .. } = more(count.interval(), count.at_least);
             (count.value, count.high) = (value.round() as i64, high.ceil() as i64);
         }
-        self.per_1000.iter_mut().chain(&mut self.rates).for_each(|rate| rate.interval = more(rate.interval, rate.at_least));
+        self.per_1000
+            .iter_mut()
+            .chain(&mut self.rates)
+            .for_each(|rate| rate.interval = more(rate.interval, rate.at_least));
     }
 }
 
@@ -222,9 +225,11 @@ fn phone_days<'a>(
 /// The most phone-days that were too old to send, as a multiple of those that were sent, in a week or more of `releases`. Phones
 /// report the hours of those days all the same. It is 0 unless there surely are some.
 fn dropped<'a>(releases: impl Iterator<Item = &'a ReleaseReport>) -> f64 {
-    let censuses: BTreeMap<_, _> = releases.flat_map(|it| &it.coverage.censuses).map(|it| (it.slots, it)).collect();
+    let censuses: BTreeMap<_, _> =
+        releases.flat_map(|it| &it.coverage.censuses).map(|it| (it.slots, it)).collect();
     let hours = Total::sum(censuses.values().filter_map(|it| it.phone_days(None)));
-    let days = censuses.values().flat_map(|it| (1..=MAX_DAYS_AGO).filter_map(|ago| it.of_day(None, ago, false)));
+    let days =
+        censuses.values().flat_map(|it| (1..=MAX_DAYS_AGO).filter_map(|ago| it.of_day(None, ago, false)));
     let days = Total::sum(days);
     let gap = coverage::sum([Total::sum([hours, days.scaled(-1.0)].into_iter())].into_iter());
     if gap.value > 0.0 && days.value > 0.0 { gap.high / days.value } else { 0.0 }

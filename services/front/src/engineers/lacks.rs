@@ -128,7 +128,8 @@ impl ReleaseReport {
     fn divide(&self, row: &mut LabelledRow, Exposure { phone_days, has_region, is_of_check_ins }: Exposure) {
         let is_settled = !self.caveats.contains(&Caveat::CoveragePending);
         let check_ins = is_of_check_ins.then(|| Interval::exactly(self.coverage.check_ins as f64));
-        let [phone_days, check_ins] = [phone_days, check_ins].map(|it| it.filter(|it| it.low > 0.0 && is_settled));
+        let [phone_days, check_ins] =
+            [phone_days, check_ins].map(|it| it.filter(|it| it.low > 0.0 && is_settled));
         let (answers, holds_back) = (&self.coverage.answers, self.caveats.contains(&Caveat::MayHoldBack));
         // These are in neither the counts nor the share, and are in what the counts are divided by.
         let is_low = row.lacks.contains(&Lack::Cohorts)
@@ -142,7 +143,10 @@ impl ReleaseReport {
             };
             Vec::from_iter(self.counts().filter_map(|at| rate(row.estimates[at])))
         };
-        let by_days = (phone_days, rates(phone_days.map(|it| answers.with_all_days(it)), answers.least_share_of_days()));
+        let by_days = (
+            phone_days,
+            rates(phone_days.map(|it| answers.with_all_days(it)), answers.least_share_of_days()),
+        );
         let by_check_ins = (check_ins, rates(check_ins, answers.least_share()));
         (row.base, row.per_1000) = match self.coverage.denominator {
             Denominator::CheckIns if is_of_check_ins => by_check_ins.clone(),

@@ -73,7 +73,8 @@ impl Asked {
         // An earlier compiler named no schema in a job on check-ins. Schemas only grow, so that of a job made since is enough.
         if demands.schema > 0 && Notes::of(job).schema_size.is_none() {
             let earlier = |id: &_| Notes::of(&catalog.jobs().get(id)?.job).renewal_of;
-            let first = std::iter::successors(Some(job.id()), earlier).last().and_then(|it| catalog.index_of(&it));
+            let first =
+                std::iter::successors(Some(job.id()), earlier).last().and_then(|it| catalog.index_of(&it));
             let since = sizes().filter(|it| catalog.index_of(&it.1.id()) > first);
             demands.schema = since.map(|it| it.0).fold(demands.schema, i64::min);
         }
@@ -163,7 +164,8 @@ impl Reading<'_> {
     pub fn phone_days(&self, part: &Part, by_day: bool) -> Option<(Vec<Arc<Census>>, bool)> {
         let Period { check_ins, census, rolls, slots } = &part.own;
         let read = |sources: &[Source]| {
-            let each = sources.iter().map(|it| it.census(self.releases).filter(|it| it.phone_days(None).is_some()));
+            let each =
+                sources.iter().map(|it| it.census(self.releases).filter(|it| it.phone_days(None).is_some()));
             each.map(|it| it.map(Arc::new)).collect::<Option<Vec<_>>>().filter(|it| !it.is_empty())
         };
         let Demands { schema, domains, .. } = self.asked.demands;
@@ -172,7 +174,8 @@ impl Reading<'_> {
         };
         // Coverage has less noise, so it serves wherever it has the same phones.
         let differs = census.is_none() || schema > 0 || domains || self.asked.since(*slots).is_some();
-        let is_better = differs && !by_day && rolls.check_ins() == *check_ins && rolls.charged.iter().all(is_own);
+        let is_better =
+            differs && !by_day && rolls.check_ins() == *check_ins && rolls.charged.iter().all(is_own);
         let of_roll = read(&rolls.charged).filter(|_| is_better).map(|it| (it, schema > 0));
         of_roll.or_else(|| Some((read(census.as_slice())?, false)))
     }
@@ -199,7 +202,8 @@ impl Reading<'_> {
         let (release, scheduled) = (source.among(self.releases)?, job.scheduled(slots)?);
         let (demands, threshold) = (self.asked.demands, scheduled.calibration.threshold as f64);
         // Phones with an older SDK skip every measuring job, and wiped ones skip a long one for good.
-        let misses_none = demands.newer_sdk && long_since(job.slots.start, slots).is_none_or(|it| self.asked.start <= it);
+        let misses_none =
+            demands.newer_sdk && long_since(job.slots.start, slots).is_none_or(|it| self.asked.start <= it);
         let (least, most) = if let Some(counts) = BySchema::of(job, release) {
             let (enough, older) = (counts.within(demands.schema..), counts.within(..demands.schema));
             let others = Total { value: check_ins as f64 - older.value, ..older };
@@ -209,7 +213,9 @@ impl Reading<'_> {
             let own = Demands::of_roll(job).unwrap_or(Demands::OF_COVERAGE);
             let (least, most) = match Census::of(job, release) {
                 Some(census) if own.include(demands) => (Some(census.uploads()), census.uploads()),
-                Some(census) => (census.with_schema(demands.schema).filter(|_| !demands.domains), census.uploads()),
+                Some(census) => {
+                    (census.with_schema(demands.schema).filter(|_| !demands.domains), census.uploads())
+                }
                 None if is_ample(&scheduled, check_ins) => {
                     let variance = scheduled.calibration.variances[0] as f64;
                     (Some(Total::default()), Total { value: threshold, variance, cap: 1.0 })
@@ -218,7 +224,8 @@ impl Reading<'_> {
             };
             (least, (misses_none && demands.include(own)).then_some(most))
         };
-        let answers = least.map_or(Answers::unknown(check_ins, most), |it| Answers::between(check_ins, it, most));
+        let answers =
+            least.map_or(Answers::unknown(check_ins, most), |it| Answers::between(check_ins, it, most));
         Some(if since.is_some_and(|it| it < job.slots.start) { answers.less(self.wiped) } else { answers })
     }
 }

@@ -203,8 +203,8 @@ impl Columns {
         let phones = query::phones_behind(report.coverage.check_ins, report.slots);
         let measure = |Measure { formula, .. }: &Measure| {
             let scale = if matches!(formula, Formula::Hourly { .. }) { 1000.0 / phones } else { 1.0 };
-            let is_known =
-                !(report.coverage.is_after_outage() && query::rests_on_backlog(formula, report.slots, &labels));
+            let is_known = !(report.coverage.is_after_outage()
+                && query::rests_on_backlog(formula, report.slots, &labels));
             Some(estimated.measure(formula, report.slots, &labels).filter(|_| is_known)?.scaled(scale))
         };
         let mut row = LabelledRow {
@@ -299,7 +299,8 @@ impl ReleaseReport {
         let (count, withheld) = match at(job.dimensions.len()).next() {
             Some(all) => (all, None),
             None => {
-                let withheld = columns.cohorts(job, 0..job.dimensions.len()).saturating_sub(at(0).count() as u64);
+                let withheld =
+                    columns.cohorts(job, 0..job.dimensions.len()).saturating_sub(at(0).count() as u64);
                 let each = self.threshold as f64 + Z_95 * self.columns[0].standard_deviation;
                 (Total::sum(at(0)), Some(withheld as f64 * each))
             }

@@ -64,8 +64,9 @@ impl Sources {
     /// `asked`. They are all of one job: a roll, or a count by schema.
     pub fn of_rolls(catalog: &Catalog, slots: Slots, asked: Asked) -> Self {
         let (demands, since) = (asked.demands, asked.since(slots));
-        let by_schema =
-            |job: &Job| !demands.domains && respondents::tells_apart(job, (demands.schema > 0).then_some(demands.schema));
+        let by_schema = |job: &Job| {
+            !demands.domains && respondents::tells_apart(job, (demands.schema > 0).then_some(demands.schema))
+        };
         let is_useful =
             |it: &Scheduled<'_>| slots.covers(it.slots) && is_ample(it, uploads_in(catalog, it.slots));
         let of = |job: &Arc<CheckedJob>| {
@@ -74,11 +75,13 @@ impl Sources {
             let coming = found.coming.keys().map(|it| uploads_in(catalog, *it));
             let uploads = coming.fold(found.check_ins(), u64::saturating_add);
             let is_as_old = uploads > 0 && since.is_some_and(|it| job.slots.start <= it);
-            let fit = (asked.is_met_by(job), by_schema(job), coverage::is_by_region(job) == asked.is_by_region);
+            let fit =
+                (asked.is_met_by(job), by_schema(job), coverage::is_by_region(job) == asked.is_by_region);
             (Reverse((is_as_old, uploads, fit, job.releases[0].length, job.slots.start)), found)
         };
         let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(slots));
-        let each = jobs.filter(|it| by_schema(it) || Demands::of_roll(it).is_some_and(|it| it.include(demands)));
+        let each =
+            jobs.filter(|it| by_schema(it) || Demands::of_roll(it).is_some_and(|it| it.include(demands)));
         each.map(of).min_by_key(|it| it.0).map(|it| it.1).unwrap_or_default()
     }
 

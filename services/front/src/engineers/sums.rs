@@ -17,10 +17,12 @@ use super::{
     coverage::least,
     gaps::{Gaps, spanning},
     instalments::{Completion, Instalments},
-    report::{Columns, noisy},
     lacks::Exposure,
+    report::{Columns, noisy},
 };
-use crate::api::{Coverage, LabelledRow, Lack, Per, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection};
+use crate::api::{
+    Coverage, LabelledRow, Lack, Per, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
+};
 
 /// Why some releases cannot be added up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -194,7 +196,9 @@ impl Adding<'_> {
             hours_missed: answered.chain([gaps.hours()]).fold(gaps.period.len(), u32::saturating_sub),
             can_answer: least(reports.clone().map(|it| it.can_answer)),
             per: match last.per {
-                Per::RegionPhoneDays if !self.kept.iter().any(|at| Some(*at) == self.columns.region) => Per::FleetPhoneDays,
+                Per::RegionPhoneDays if !self.kept.iter().any(|at| Some(*at) == self.columns.region) => {
+                    Per::FleetPhoneDays
+                }
                 per => per,
             },
             coverage: Coverage::sum(reports.clone().map(|it| &it.coverage)),
@@ -277,7 +281,12 @@ impl Adding<'_> {
                 (Lack::Instalments, !is_final),
             ];
             let is_of_check_ins = days.is_none() && is_answered;
-            report.finish(&mut row, columns, Exposure { phone_days, has_region: region.is_some(), is_of_check_ins }, &lacks);
+            report.finish(
+                &mut row,
+                columns,
+                Exposure { phone_days, has_region: region.is_some(), is_of_check_ins },
+                &lacks,
+            );
             row.allow_for(withheld, columns);
             if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
         }

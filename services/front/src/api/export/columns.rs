@@ -115,7 +115,8 @@ impl Layout {
             number(columns.names[at].clone(), if at > 0 { Number::Count } else { Number::Uploads }, at, parts)
         };
         let selected = || (0..columns.names.len()).filter(|at| !columns.is_part(*at));
-        let rated = || selected().filter(|at| *at > 0 || columns.names.len() == 1).map(|at| &columns.names[at]);
+        let rated =
+            || selected().filter(|at| *at > 0 || columns.names.len() == 1).map(|at| &columns.names[at]);
         let measures = || measures.iter().enumerate();
         let dimensions = job.dimensions.iter().enumerate().filter(|(_, it)| kept.contains(&it.column));
         let dimension = |(at, dimension): (usize, &protocol::Dimension)| {
@@ -125,13 +126,20 @@ impl Layout {
             Source::Dimension { name: dimension.column.clone(), kind }
         };
 
-        let heading =
-            [Source::JobId, Source::Subtotal, Source::Start, Source::End, Source::HoursMissed, Source::Caveats];
+        let heading = [
+            Source::JobId,
+            Source::Subtotal,
+            Source::Start,
+            Source::End,
+            Source::HoursMissed,
+            Source::Caveats,
+        ];
         let mut established = Vec::from(heading.map(|it| (it, 0)));
         established.extend(dimensions.map(dimension).zip(0..));
         established.extend((0..columns.names.len()).flat_map(|at| count(at, WITH_INTERVAL)));
-        established
-            .extend(measures().flat_map(|(at, it)| number(it.name.clone(), Number::Measure, at, WITH_INTERVAL)));
+        established.extend(
+            measures().flat_map(|(at, it)| number(it.name.clone(), Number::Measure, at, WITH_INTERVAL)),
+        );
         established.push((Source::CanAnswer, 0));
         established.extend(selected().flat_map(|at| count(at, &[Part::AtLeast])));
         established.extend([Source::CheckIns, Source::Denominator, Source::Base].map(|it| (it, 0)));
@@ -218,9 +226,10 @@ impl<'a> Cells<'a> {
                 let count = row.estimates.get(at)?;
                 ([count.value, count.low, count.high].map(Cell::Integer), count.at_least)
             }
-            Number::Measure => {
-                real(Rate { interval: (*row.measures.get(at)?)?, at_least: row.measures_at_least.contains(&at) })
-            }
+            Number::Measure => real(Rate {
+                interval: (*row.measures.get(at)?)?,
+                at_least: row.measures_at_least.contains(&at),
+            }),
             Number::PerThousand => real(*row.per_1000.get(at)?),
             Number::Rate => real(*row.rates.get(at)?),
             Number::Answered => real(Rate { interval: self.release.answered?, at_least: false }),

@@ -391,7 +391,8 @@ fn a_region_whose_phones_alone_are_absent_has_its_own_phone_days_and_rate() {
 
 #[test]
 fn a_release_a_sum_and_a_day_say_that_a_quarter_did_not_answer_and_reach_the_whole_count() {
-    let fleet = [CALM, CALM, CALM, Crowd { has_old_app: true, ..CALM }].map(|it| Crowd { warned: 60_000, ..it });
+    let fleet =
+        [CALM, CALM, CALM, Crowd { has_old_app: true, ..CALM }].map(|it| Crowd { warned: 60_000, ..it });
     let [by_upload, by_day] = ["region", "event_date, region"].map(Jobs::grouped_by);
     let week = by_upload.week(&fleet, 0);
     for (report, days) in [
@@ -400,7 +401,10 @@ fn a_release_a_sum_and_a_day_say_that_a_quarter_did_not_answer_and_reach_the_who
         (&by_day.sum(&by_day.week(&fleet, 0), None, &["region"], FIRST_DAY), 1),
     ] {
         let (row, rate) = (&report.rows[0], report.rows[0].rates[0]);
-        assert!(row.partial && row.lacks.is_empty() && holds(&with_truth(report, &fleet, days)[0]), "{row:?}");
+        assert!(
+            row.partial && row.lacks.is_empty() && holds(&with_truth(report, &fleet, days)[0]),
+            "{row:?}"
+        );
         assert!(!rate.at_least && (rate.interval.low..rate.interval.high).contains(&300.0), "{row:?}");
         assert_eq!(report.caveats, [Caveat::OlderApps, Caveat::Partial]);
         assert!((report.size_of(&Caveat::Partial).unwrap() - 0.25).abs() < 0.002);
@@ -423,7 +427,10 @@ fn a_day_allows_for_the_days_that_were_too_old_to_send() {
     let late = (1..=10).map(|delay| Crowd { phones: 100_000, warned: 10_000, delay, ..CALM });
     let (jobs, fleet) = (Jobs::grouped_by("event_date, region"), Vec::from_iter(late.chain([prompt])));
     let count = jobs.sum(&jobs.week(&fleet, 0), None, &["region"], FIRST_DAY).rows[0].estimates[1];
-    assert!(!count.at_least && count.value < 980_000 && (1_000_000..1_020_000).contains(&count.high), "{count:?}");
+    assert!(
+        !count.at_least && count.value < 980_000 && (1_000_000..1_020_000).contains(&count.high),
+        "{count:?}"
+    );
 }
 
 #[test]

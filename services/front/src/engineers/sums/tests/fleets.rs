@@ -121,7 +121,8 @@ impl Truth {
         };
         let events = |it: &Crowd, each: usize| if is_own(it) { it.warned as f64 * each as f64 } else { 0.0 };
         let all = |of: &dyn Fn(&Crowd) -> f64| self.crowds.iter().map(|(it, _)| of(it)).sum::<f64>();
-        let answered = |of: &dyn Fn(&Crowd) -> f64| all(&|it| f64::from(it.can_answer && !it.has_old_app) * of(it));
+        let answered =
+            |of: &dyn Fn(&Crowd) -> f64| all(&|it| f64::from(it.can_answer && !it.has_old_app) * of(it));
         let asked = |of: &dyn Fn(&Crowd) -> f64| {
             self.crowds.iter().filter(|it| it.0.can_answer).map(|(it, share)| share * of(it)).sum::<f64>()
         };
