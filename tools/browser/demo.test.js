@@ -12,7 +12,7 @@ const warnings = (region, version) =>
 const grouped = (number) => number.toLocaleString("en").replace("-", "−");
 function inWords({ value, low, high }, mark = "") {
   const [below, above] = [value - low, high - value].map(Math.round);
-  const ends = `(${grouped(Math.round(low))}\u00a0to\u00a0${grouped(Math.round(high))})`;
+  const ends = `(${grouped(Math.round(low))}\u00a0to ${grouped(Math.round(high))})`;
   return `${grouped(value)}${mark} ${above === below ? `± ${grouped(above)}` : ends}`;
 }
 const rowOf = (page, name) => page.getByRole("row").filter({ has: page.getByRole("rowheader", { name }) });

@@ -118,13 +118,13 @@ export function figures({ value, low, high, isCount, lacksCohorts, isRate, atLea
   const [before, after] = [atLeast ? "at least " : "", lacksCohorts ? "*" : ""];
   if (isCount) {
     const [whole, below, above] = [value, value - low, high - value].map(Math.round);
-    const interval = above === below ? `± ${number(above)}` : `(${number(Math.round(low))}\u00a0to\u00a0${number(Math.round(high))})`;
+    const interval = above === below ? `± ${number(above)}` : `(${number(Math.round(low))}\u00a0to ${number(Math.round(high))})`;
     return [before + number(whole + 0) + after, interval];
   }
   const scale = isRate ? 100 : 1;
   const decimals = decimalsFor(scale * value, scale * low, scale * high, mayBeRounded);
   const words = (it) => (scale * it).toFixed(decimals).replace("-", "−") + (isRate ? "%" : "");
-  return [before + words(value) + after, `(${words(low)}\u00a0to\u00a0${words(high)})`];
+  return [before + words(value) + after, `(${words(low)}\u00a0to ${words(high)})`];
 }
 
 /** Enough to give the interval's width two digits. A number that the job's arithmetic has rounded keeps all that it has. */

@@ -183,7 +183,10 @@ mod tests {
     fn a_row_that_is_beyond_bounds_has_that_caveat() {
         let what = "platform, COUNT(*) AS n FROM warnings GROUP BY 1";
         let page = page(what, 2, |at| vec![100_000, 150_000, 140_000, 2000 * at]);
-        let marked: Vec<_> = page.lines().filter(|it| it.contains("beyond_bounds")).collect();
+        let marked: Vec<_> = page
+            .lines()
+            .filter(|it| it.starts_with("tally_result_caveat{") && it.contains("beyond_bounds"))
+            .collect();
         assert_eq!(
             marked,
             [r#"tally_result_caveat{name="a",hours="24",platform="ios",caveat="beyond_bounds"} 1"#]
