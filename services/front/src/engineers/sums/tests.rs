@@ -13,7 +13,7 @@ use super::super::{
     sources::{Source, Sources, is_ample},
 };
 use crate::api::{
-    Context, Coverage, Estimate, Export, Format, Logged, Rate, ReleaseReport, ReleaseStanding,
+    Context, Coverage, Estimate, Export, Format, Lack, Logged, Rate, ReleaseReport, ReleaseStanding,
     ReleaseSummary, Selection, label, sum,
 };
 
