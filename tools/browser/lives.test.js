@@ -69,7 +69,7 @@ on("first day", "a release says who answered, and a region's row has its own pho
   await see(page, headline);
   await see(page, "n per 1,000 region phone-days by region");
   for (const { labels, phone_days: days } of rows) {
-    assert.equal(await rowOf(page, labels[0].name).getByRole("cell").last().innerText(), String(Math.round(days.value)));
+    assert.equal(await rowOf(page, labels[0].name).getByRole("cell").last().innerText(), `${Math.round(days.value)} ± 0`);
   }
 });
 

@@ -38,7 +38,9 @@ pub fn as_table(report: &ReleaseReport) -> String {
         });
         let beyond = is_any_beyond.then(|| output::beyond_bounds(row.beyond_bounds));
         let rates = (0..rates.len()).map(|at| row.rates.get(at).map_or("unknown".into(), rate));
-        let days = has_days.then(|| row.phone_days.map(|it| format!("{:.0}", it.value)).unwrap_or_default());
+        let days = has_days.then(|| {
+            row.phone_days.map(|it| output::with_margin(it, |it| format!("{it:.0}"))).unwrap_or_default()
+        });
         let share =
             report.answered.filter(|_| row.partial).map(|it| format!("{} answered", percent(it.value)));
         let numbers = selected(report, row).map(count).chain(measures).chain(beyond).chain(rates);
@@ -391,6 +393,29 @@ mod tests {
         assert!(compared.contains("+362 (+155 to +1695)"), "{compared}");
         report.rows[0].estimates[1].low += 2;
         assert!(super::as_table(&report).contains(" 220 (125 to 317) "));
+    }
+
+    #[test]
+    fn a_table_names_its_denominator_and_has_each_regions_phone_days_and_the_share_beside_a_partial_row() {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) region, COUNT(*) AS n FROM warnings GROUP BY 1";
+        let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+        let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
+        let rows = [0, 1].map(|cohort: u64| Row { cohort: cohort.into(), values: vec![0; 4] }).into();
+        let release =
+            Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 24), rows };
+        let mut report =
+            front::api::label(&job, &domains, &release, Hash::default(), Default::default()).unwrap();
+        (report.answered, report.coverage.check_ins) = (Some(query::Interval::exactly(0.5)), 2000);
+        report.rows[0].phone_days = Some(query::Interval { value: 700.0, low: 650.0, high: 750.0 });
+        report.rows[0].partial = true;
+        let table = super::as_table(&report);
+        let lines = Vec::from_iter(table.lines().map(|it| Vec::from_iter(it.split_whitespace()).join(" ")));
+        assert!(lines[0].ends_with(" n n_per_1000_region_phone_days region_phone_days partial"), "{table}");
+        assert!(
+            lines[1].ends_with("unknown 700 ± 50 50.0% answered") && lines[2].ends_with("unknown"),
+            "{table}"
+        );
+        assert_eq!(lines[4], report.headline().to_string());
     }
 
     #[test]

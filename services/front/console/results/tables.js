@@ -36,8 +36,8 @@ export function breakdown(dimension, series, rows, whole) {
 
 /** Those of a row's own region. They fall if phones are absent from that region alone. */
 function phoneDays(totals) {
-  const days = totals.find((total) => total.phoneDays !== undefined)?.phoneDays;
-  return days !== undefined && number(Math.round(days));
+  const days = totals.find((total) => total.phoneDays)?.phoneDays;
+  return days && h("span", { class: "aside" }, figures({ ...days, isCount: true }).join(" "));
 }
 
 export function byRelease(releases, series) {

@@ -87,7 +87,7 @@ export function total(job, release, metric, wanted) {
   const found = numberIn(report, row, metric);
   if (!found) return { state: metric.measure && !metric.measure.hourly ? "unknown" : "no_estimate", marks };
   const isOfFleet = metric.rate === undefined ? Boolean(metric.measure?.hourly) : report.per !== "region_phone_days";
-  return { ...found, state: "released", atLeast: Boolean(found.at_least), lacksCohorts: lacks("cohorts"), isCutShort: marks.some(({ lacksHours }) => lacksHours), isOfFleet, phoneDays: row.phone_days?.value, marks };
+  return { ...found, state: "released", atLeast: Boolean(found.at_least), lacksCohorts: lacks("cohorts"), isCutShort: marks.some(({ lacksHours }) => lacksHours), isOfFleet, phoneDays: row.phone_days, marks };
 }
 
 /**

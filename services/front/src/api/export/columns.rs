@@ -27,8 +27,6 @@ pub(super) enum Source {
     Denominator,
     Base,
     Partial,
-    /// Those of the row's region.
-    PhoneDays,
     Limits,
     Headline,
     Dimension {
@@ -53,6 +51,8 @@ pub(super) enum Number {
     PerThousand,
     /// A count for each 1,000 of what its name says.
     Rate,
+    /// Those of the row's region.
+    PhoneDays,
     Answered,
 }
 
@@ -159,7 +159,9 @@ impl Layout {
         for (at, measure) in measures().filter(|(_, it)| full_name(it) != it.name) {
             added.extend(number(full_name(measure), Number::Measure, at, WITH_MARK));
         }
-        added.extend(has_region.then_some((Source::PhoneDays, 0)));
+        if has_region {
+            added.extend(number("region_phone_days".into(), Number::PhoneDays, 0, WITH_INTERVAL));
+        }
         added.extend(number("answered".into(), Number::Answered, 0, WITH_INTERVAL));
         added.extend([Source::Partial, Source::Limits, Source::Headline].map(|it| (it, 0)));
         Self { established, added }
@@ -206,7 +208,6 @@ impl<'a> Cells<'a> {
             Source::Denominator => self.denominator.clone(),
             Source::Base => Cell::Real(row.base?.value),
             Source::Partial => flag(row.partial),
-            Source::PhoneDays => Cell::Real(row.phone_days?.value),
             Source::Limits => self.limits.clone(),
             Source::Headline => self.headline.clone(),
             Source::Dimension { .. } => match row.labels.get(*at)? {
@@ -232,6 +233,7 @@ impl<'a> Cells<'a> {
             }),
             Number::PerThousand => real(*row.per_1000.get(at)?),
             Number::Rate => real(*row.rates.get(at)?),
+            Number::PhoneDays => real(Rate { interval: row.phone_days?, at_least: false }),
             Number::Answered => real(Rate { interval: self.release.answered?, at_least: false }),
         };
         Some(match part {
@@ -265,7 +267,6 @@ impl Source {
             Self::Denominator => "denominator".into(),
             Self::Base => "base".into(),
             Self::Partial => "partial".into(),
-            Self::PhoneDays => "region_phone_days".into(),
             Self::Limits => "limits".into(),
             Self::Headline => "headline".into(),
             Self::Dimension { name, .. } => name.clone(),
@@ -289,7 +290,7 @@ impl Source {
             | Self::Number { part: Part::AtLeast, .. }
             | Self::Number { of: Number::Uploads | Number::Count, .. } => Kind::Integer,
             Self::Dimension { kind, .. } => *kind,
-            Self::CanAnswer | Self::Base | Self::PhoneDays | Self::Number { .. } => Kind::Real,
+            Self::CanAnswer | Self::Base | Self::Number { .. } => Kind::Real,
         }
     }
 }
