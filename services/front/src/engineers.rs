@@ -84,6 +84,7 @@ struct Shared {
     released: Arc<Mutex<HashSet<Hash>>>,
     last_record: Arc<Mutex<Option<transparency::Kept>>>,
     last_endorsements: Arc<Mutex<Option<transparency::Listed>>>,
+    earlier_schemas: Arc<Mutex<Option<schema::Earlier>>>,
     rendered: Arc<tokio::sync::Mutex<metrics::Rendered>>,
 }
 
@@ -138,6 +139,7 @@ pub fn router(
             released: Arc::default(),
             last_record: Arc::default(),
             last_endorsements: Arc::default(),
+            earlier_schemas: Arc::default(),
             rendered: Arc::default(),
         })
         .merge(oidc::router(sign_in))
@@ -266,6 +268,7 @@ mod tests {
             released: Arc::default(),
             last_record: Arc::default(),
             last_endorsements: Arc::default(),
+            earlier_schemas: Arc::default(),
             rendered: Arc::default(),
         }
     }
