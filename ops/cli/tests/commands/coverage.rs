@@ -265,7 +265,8 @@ async fn rates_and_days_are_right_however_phones_upload() {
         healthy.caveats.is_empty() && healthy.coverage.denominator == Denominator::PhoneDays,
         "{healthy:?}"
     );
-    assert_eq!(table.split("\n\n").nth(2).unwrap().lines().count(), 1, "{table}");
+    let footer = Vec::from_iter(table.split("\n\n").nth(2).unwrap().lines());
+    assert!(footer.len() == 2 && footer[0].ends_with(" check-ins answered. No caveats."), "{table}");
     let outage = stage.site.ok("release get uploaded 5");
     assert!(outage.contains("(50 or 7% fewer than 1 day(s) before), which cover"), "{outage}");
 

@@ -62,8 +62,8 @@ async fn in_every_form(stage: &Stage, slots: Slots) -> ReleaseReport {
     let margins = [format!("± {}", high - value), format!("({low} to {high})")];
     let is_lopsided = high + low != 2 * value;
     assert!(row.contains(&format!("  {words}{value} {}  ", margins[usize::from(is_lopsided)])), "{table}");
+    assert!(table.contains(&format!("\n{:.1}% ", 100.0 * report.answered.unwrap().value)), "{table}");
     let share = report.can_answer.unwrap().value;
-    assert!(table.contains(&format!("{:.1}% of phones", 100.0 * share)), "{table}");
 
     let lines = stage.site.ok("release export did --format jsonl");
     assert_eq!(lines, served(stage, "/api/jobs/did/export/jsonl").await);

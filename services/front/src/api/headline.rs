@@ -81,7 +81,10 @@ fn unit(caveat: &Caveat) -> &'static str {
 
 fn rank(caveat: &Caveat, size: Option<f64>) -> f64 {
     size.unwrap_or(match caveat {
-        Caveat::MayBeMiscompiled | Caveat::Outgrown { .. } | Caveat::PartialUploads => WRONG,
+        Caveat::MayBeMiscompiled
+        | Caveat::Outgrown { .. }
+        | Caveat::PartialUploads
+        | Caveat::InflatedUploads => WRONG,
         Caveat::Bounded
         | Caveat::MayHoldBack
         | Caveat::OlderSdks
