@@ -17,7 +17,7 @@ pub struct Args {
     /// The source commit from which auditors can build the same bytes
     #[arg(long)]
     commit: String,
-    /// How the groups that succeed Raft groups save uploads: raft or segments. Nodes stay nodes [default: raft]
+    /// How the groups that succeed Raft groups save uploads: raft or segments. Nodes stay nodes [default: segments]
     #[arg(long)]
     core: Option<Core>,
     #[command(flatten)]
@@ -38,7 +38,7 @@ pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()>
     if core == Some(Core::Raft) {
         survey.require_a_raft_group()?;
     }
-    let core = core.unwrap_or(Core::Raft);
+    let core = core.unwrap_or_default();
     survey.require_runnable(&binary, core)?;
     let mut upgrade = survey.begin_upgrade_as(&publisher, binary.clone(), &commit, core).await?;
     say!("Build {measurement} is logged.");

@@ -137,7 +137,7 @@ impl Survey {
         copies.find(|binary| Hash::of(binary) == build).map(Bytes::from)
     }
 
-    /// As [`begin_upgrade_as`](Self::begin_upgrade_as), with the folder's own publisher's token.
+    /// As [`begin_upgrade_as`](Self::begin_upgrade_as), with the folder's own publisher's token. Each group's successor has that group's core.
     pub async fn begin_upgrade(&mut self, binary: Bytes, commit: &str) -> Result<Upgrade> {
         self.begin_upgrade_as(&self.deployment.api(api::Role::Publisher)?, binary, commit, Core::Raft).await
     }

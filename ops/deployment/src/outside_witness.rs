@@ -15,7 +15,7 @@ use witness_client::StockWitness;
 
 use crate::{
     Deployment, Machine, MachineFolder, Role, Service, files::write_toml, folder::WITNESSES, read_toml,
-    topology::check_name,
+    segments_key::SEGMENTS_KEY, topology::check_name,
 };
 
 const KEY: &str = "witness-key.toml";
@@ -84,6 +84,13 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
     let earlier = path.try_exists()?.then(|| read_toml::<witness::Config>(&path)).transpose()?;
     // An old copy of `public/` must not bring plain text back.
     let has_refused = earlier.as_ref().is_some_and(|earlier| !earlier.plain_text.is_tolerated());
+    let segments_key = deployment.segments_key()?.or(earlier.as_ref().and_then(|it| it.segments_key));
+    ensure!(
+        segments_key.is_some(),
+        "{} is missing, and without it this witness would refuse every aggregator. Ask the operator for the whole of \
+         public/. In a deployment that release 0.1 made, `tally role-tokens add` writes that file",
+        deployment.path().join(SEGMENTS_KEY).display()
+    );
     // Only the party knows that a peer is no keeper.
     let vacant =
         earlier.iter().flat_map(|it| it.peers.clone()).filter(|(_, address)| address == register::VACANT);
@@ -97,7 +104,7 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
         peers,
         name: key.name,
         seed: key.seed,
-        segments_key: deployment.segments_key()?,
+        segments_key,
         policy,
     };
     replace_file(path, toml::to_string_pretty(&config)?.as_bytes())?;

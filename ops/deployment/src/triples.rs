@@ -76,7 +76,7 @@ pub(crate) fn require_runs_on_nodes(binary: &[u8]) -> Result<()> {
     const WORDS: &[u8] = b"a node's enclave does not answer that";
     ensure!(
         binary.windows(WORDS.len()).any(|bytes| bytes == WORDS),
-        "build {} is too old to run on nodes; give `tally upgrade --core segments` a newer one. Nothing was changed",
+        "build {} is too old to run on nodes; give `tally upgrade` a newer one. Nothing was changed",
         Hash::of(binary).short()
     );
     Ok(())

@@ -16,13 +16,14 @@ use crate::{MachineFolder, Node, Role, files::read, read_toml};
 
 const GATEWAY_SEEDS: &str = "gateway_seeds";
 /// What `tally role-tokens`, `tally gateway` and `tally machine admit` change.
-const ROTATED: [&str; 8] = [
+const ROTATED: [&str; 9] = [
     "token",
     "callers",
     "keeper_credentials",
     "old_tags_before",
     "plain_text",
     "status_seed",
+    "segments_key",
     GATEWAY_SEEDS,
     "chip_endorsements",
 ];

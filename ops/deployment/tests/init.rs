@@ -244,3 +244,27 @@ fn joining_again_keeps_the_mark_of_a_peer_that_is_no_keeper() {
     deployment::join_as_witness(&party, &made).unwrap();
     assert_eq!(read_toml::<witness::Config>(&file).unwrap().peers, config.peers);
 }
+
+#[test]
+fn a_witness_joins_only_with_the_aggregators_key_and_keeps_it() {
+    let folder = tempdir().unwrap();
+    let (home, root) = (folder.path().join("witness"), folder.path().join("deployment"));
+    let mut topology = local(Shape::default());
+    let machine = topology.machines.iter_mut().find(|machine| machine.name == "witness-1").unwrap();
+    machine.witness_key = Some(deployment::make_witness_key(&home, "witness-1").unwrap());
+    let deployment = init(&topology, &root, Options::default()).unwrap();
+    let (published, hidden) = (root.join("public/segments-key.txt"), folder.path().join("hidden"));
+    let key = fs::read_to_string(&published).unwrap().trim().parse().ok();
+    let join = || {
+        deployment::join_as_witness(&home, &deployment)?;
+        read_toml::<witness::Config>(&home.join("witness.toml")).map(|config| config.segments_key)
+    };
+
+    fs::rename(&published, &hidden).unwrap();
+    assert!(join().unwrap_err().to_string().contains("segments-key.txt is missing"));
+    assert!(!home.join("witness.toml").exists());
+    fs::rename(&hidden, &published).unwrap();
+    assert!(key.is_some() && join().unwrap() == key);
+    fs::remove_file(&published).unwrap();
+    assert_eq!(join().unwrap(), key);
+}
