@@ -29,7 +29,7 @@ pub struct Document {
     pub last_group: u32,
     /// Drained groups that are to leave the days that are on offer already, too.
     pub hurried: BTreeSet<GroupId>,
-    /// Drained groups that have been stopped.
+    /// Drained groups that have been stopped. One that is still among `triples` is about to be, and takes nothing new.
     pub removed: BTreeSet<GroupId>,
     /// Whose endorsements a build needs before phones are offered it.
     pub endorsers: Endorsers,

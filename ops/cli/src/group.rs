@@ -286,7 +286,8 @@ fn group_and_weight(text: &str) -> Result<(GroupId, Weight), &'static str> {
     Ok((GroupId(group), weight.parse()?))
 }
 
-fn describe(phase: Phase) -> (&'static str, String) {
+/// Its name, and what it means for the operator.
+pub fn describe(phase: Phase) -> (&'static str, String) {
     match phase {
         Phase::Joining => ("joining", "has given no usable key; see `tally status`".to_owned()),
         Phase::Ready { from } => ("ready", format!("will serve from {}", midnight(from))),
@@ -295,7 +296,7 @@ fn describe(phase: Phase) -> (&'static str, String) {
             let (when, why) = (
                 date(until),
                 match releases {
-                    0 => "has slots to close, or late retries to answer".to_owned(),
+                    0 => "has slots to close, or verdicts to give to phones that had no receipt".to_owned(),
                     _ => format!("is needed by {releases} release(s)"),
                 },
             );

@@ -13,6 +13,7 @@ mod group;
 mod init;
 mod job;
 mod machine;
+mod migrate;
 mod model;
 mod model_files;
 mod monitoring;
@@ -95,6 +96,8 @@ enum Command {
     Group(group::Command),
     /// Move new uploads to another aggregator build, without stopping
     Upgrade(upgrade::Args),
+    /// Say what is left to do before a release without Raft can be installed, and finish that
+    Migrate(migrate::Args),
     /// Set up a witness of someone else's deployment
     #[command(subcommand)]
     Witness(witness::Command),
@@ -159,6 +162,7 @@ async fn main() -> ExitCode {
         Command::Audit(args) => return audit::run(args).await,
         Command::Group(command) => group::run(command).await,
         Command::Upgrade(args) => upgrade::run(args).await,
+        Command::Migrate(args) => migrate::run(args).await,
         Command::Witness(command) => witness::run(command),
         Command::Endorse(command) => endorse::run(command).await,
         Command::Gateway(command) => gateway::run(command).await,

@@ -161,6 +161,7 @@ impl Survey {
             }
         };
         persist(publish).await??;
+        self.call_off_unstarted_triples(build).await?;
         let mut editing = self.begin_change().await?;
         self.make_successors(&mut editing, &binary, core, |_| true).await
     }
@@ -266,7 +267,9 @@ impl Survey {
 
     /// Whether `group` has been removed, both from the configuration and from this folder's topology.
     pub fn is_removed(&self, group: GroupId) -> Result<bool> {
-        Ok(self.config.document.removed.contains(&group)
+        let document = &self.config.document;
+        Ok(document.removed.contains(&group)
+            && !document.groups.contains_key(&group)
             && !groups_of(&self.deployment.topology()?).contains_key(&group))
     }
 
@@ -284,6 +287,14 @@ impl Survey {
         self.require_finished(group).await?;
         follow_to_the_end(&self.ledger, &mut self.catalog).await?;
         self.require_finished(group).await?;
+        // A triple stands in for others that are down, so it may be given something at any moment. It is first closed, and only a
+        // check that follows that can be relied on.
+        if self.config.document.triples.contains_key(&group) {
+            self.amend(|config| _ = config.document.removed.insert(group)).await?;
+            self.wait_until_closed(group).await?;
+            follow_to_the_end(&self.ledger, &mut self.catalog).await?;
+            self.require_finished(group).await?;
+        }
         self.amend(|config| {
             config.document.groups.remove(&group);
             // Its stores may still be named by segments of other shards.
@@ -491,6 +502,29 @@ impl Survey {
                 !self.config.drained.contains(id),
                 "group {id} was drained meanwhile, so this change is called off; see `tally group list`"
             );
+        }
+        Ok(())
+    }
+
+    /// Removes the triples that an upgrade to another `build` made for Raft groups, if they never came to give a key. Otherwise
+    /// this upgrade would wait for them, since every triple must run the shards' build.
+    async fn call_off_unstarted_triples(&mut self, build: Hash) -> Result<()> {
+        let is_abandoned = |group: &Group| {
+            group.core() == Core::Segments
+                && group.machines[0].build.is_some_and(|own| own != build)
+                && self.keys_of(group.id).next().is_none()
+                && !self.unfinished_note(group.id).exists()
+        };
+        let abandoned = Vec::from_iter(self.groups()?.into_iter().filter(is_abandoned));
+        if abandoned.is_empty() || self.undrained_groups()?.iter().all(|group| group.core() != Core::Raft) {
+            return Ok(());
+        }
+        self.drain(&abandoned).await?;
+        for group in abandoned {
+            // It may have started just before the drain.
+            if self.phase(group.id).await? == Phase::Finished {
+                self.remove_group(group.id).await?;
+            }
         }
         Ok(())
     }

@@ -47,6 +47,7 @@ mod kernel;
 mod links;
 mod loopback;
 mod lost_releases;
+mod migrate;
 mod moves;
 mod node;
 mod outside_witness;
@@ -73,6 +74,7 @@ pub use gateway::{add_gateway_key, offer_gateway_key, retire_gateway_keys};
 pub use init::{Dial, Link, Options, init};
 pub use kernel::Usage;
 pub use loopback::Loopback;
+pub use migrate::Task;
 pub use moves::{move_machine, require_known_moves, require_unmoved, set_written_off, written_off_but_back};
 pub use outside_witness::{
     join_as_witness, make_witness_key, plain_text_at_witnesses, stock_witnesses, witness_addresses,

@@ -41,6 +41,20 @@ impl Deployment {
         Ok(key)
     }
 
+    /// The operator's copy of the first replica's.
+    pub(crate) fn ledgers_file(&self) -> Result<ledger::Config> {
+        let replica = self.topology()?.nodes().into_iter().find(|node| node.role == Role::Ledger);
+        read_toml(&self.machine(&replica.context("there is no ledger")?.machine).config(Role::Ledger))
+    }
+
+    /// Tells our programs from the one stock witness that the topology of a deployment from release 0.1 may name.
+    pub(crate) fn runs_tally(&self) -> Result<impl Fn(&Node) -> bool + use<>> {
+        let stock = self.ledgers_file()?.stock_witnesses;
+        Ok(move |node: &Node| {
+            node.role != Role::Witness || stock.iter().all(|it| it.key.name() != node.machine)
+        })
+    }
+
     /// Lists the keys that a folder from a release without TLS lacks, and first gives each relay one.
     pub(crate) fn list_server_keys(&self, topology: &Topology) -> Result<()> {
         let mut keys = self.server_keys()?;

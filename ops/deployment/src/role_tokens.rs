@@ -87,12 +87,8 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
 
     let new = new?;
     let operator = Operator::with_token(deployment, new.clone());
-    let mut nodes = editing.topology.nodes();
-    let ledger = nodes.iter().find(|node| node.role == Role::Ledger).context("there is no ledger")?;
-    let ledger: ledger::Config = crate::read_toml(&deployment.machine(&ledger.machine).config(ledger.role))?;
-    nodes.retain(|node| {
-        node.role != Role::Witness || ledger.stock_witnesses.iter().all(|it| it.key.name() != node.machine)
-    });
+    let (mut nodes, ledger) = (editing.topology.nodes(), deployment.ledgers_file()?);
+    nodes.retain(deployment.runs_tally()?);
     for (node, status) in nodes.iter().zip(operator.patient_statuses(&nodes).await) {
         let Err(error) = status else { continue };
         let fault = match error.downcast_ref() {

@@ -91,6 +91,9 @@ pub struct NodeStatus {
     /// Whether an aggregator with no leader gives receipts. It may do so before it is ready.
     #[serde(default)]
     gives_receipts: bool,
+    /// Whether such an aggregator knows that its triple is being removed, and so takes no more uploads or files.
+    #[serde(default)]
+    pub is_closed: bool,
     /// How many receipts an aggregator with no leader has just given.
     #[serde(default)]
     pub uploads_lately: u64,

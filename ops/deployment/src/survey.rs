@@ -12,8 +12,8 @@ use configuration::Configuration;
 use ledger::Lineup;
 use ledger_client::{Ledger, Visibility};
 use protocol::{
-    Catalog, CheckedKey, CheckedOffer, Day, Endorsers, Entry, GRACE_SECONDS, GroupId, Hash,
-    LONGEST_GRACE_SECONDS, ReleaseEntry, ReleaseStatus, Slot, Slots, Weight, Withdrawal, decode,
+    Catalog, CheckedKey, CheckedOffer, Day, Endorsers, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry,
+    ReleaseStatus, Slot, Slots, Weight, Withdrawal, decode,
     service::{GROUP_HEADER, UNPUBLISHED_PATH, Unpublished},
 };
 use tokio::time::sleep;
@@ -174,17 +174,17 @@ impl Survey {
         Ok(until.map_or(idle, |until| Phase::Draining { releases: ends.len() - open_keys, until }))
     }
 
-    /// When the last key of `group` that phones were offered expires, unless it has. Until then a phone with no receipt may
-    /// retry, and only this group can tell it whether its upload counted. Fronts refuse retries to a retired build.
+    /// When the lists of the last day on which `group` was offered expire, unless they have. Until then a phone with no receipt may
+    /// ask, and only this group can tell it whether its upload counted. That holds for a retired build too.
     fn verdicts_end(&self, group: GroupId) -> Option<u64> {
         let catalog = &self.catalog;
-        let may_be_asked = |key: &&Arc<CheckedKey>| {
+        let was_offered = |key: &&Arc<CheckedKey>| {
             let mut offered = catalog.offers_during(key.slots).flat_map(|offer| offer.keys());
-            key.slots.end > Slot::first_not_overdue(catalog.position().time())
-                && !catalog.is_retired(&key.build())
-                && offered.any(|it| it.public == key.public)
+            offered.any(|it| it.public == key.public)
         };
-        self.keys_of(group).filter(may_be_asked).map(|key| key.slots.end.time() + LONGEST_GRACE_SECONDS).max()
+        let days = self.keys_of(group).filter(was_offered).map(|key| key.slots.start.day());
+        let last = days.max().filter(|day| digests::are_kept(*day, catalog.position().time()))?;
+        Some(Day(last.0 + digests::DAYS_KEPT).slots().end.time())
     }
 
     /// Whether our copy of the log reaches the drain of `group`. The configuration has it sooner, since that needs no witness.
@@ -321,8 +321,9 @@ impl Survey {
     /// Whether `node` is of a triple that was removed, and that a restore has put back in the topology. It can never serve
     /// again, or hand anything over.
     pub(crate) fn is_removed_node(&self, node: &crate::Node) -> bool {
+        let configuration::Document { removed, triples, .. } = &self.config.document;
         node.writes_segments()
-            && node.group.is_some_and(|group| self.config.document.removed.contains(&group))
+            && node.group.is_some_and(|group| removed.contains(&group) && !triples.contains_key(&group))
     }
 
     pub(crate) fn keys_of(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {

@@ -15,7 +15,7 @@ use transport::{Client, Party};
 
 use crate::{
     Deployment, MachineFolder, Node, Operator, Service, Survey, Topology, host::Common,
-    segments_key::segments_seed,
+    segments_key::segments_seed, survey::persist,
 };
 
 /// Group 2's nodes are 2001 and so on. So two copies of `admin/` cannot give out one number.
@@ -123,7 +123,7 @@ impl Survey {
                 || node::shard_of(&file).is_some_and(|it| it != group && document.is_shard(it))
         };
         let mut outcome = Ok(false);
-        for node in self.writers_of(group)?.into_iter().filter(|_| document.shards().any(|it| it != group)) {
+        for node in self.writers_of(group)?.into_iter().filter(|_| self.has_another_shard(group)) {
             let Ok((_, id)) = find(&document.triples, &node.machine) else { continue };
             if document.lost_nodes.contains(&id) {
                 continue;
@@ -143,6 +143,31 @@ impl Survey {
             }
         }
         outcome
+    }
+
+    /// Waits until each node of the removed `group` has said that it takes nothing more, unless there is no other shard to give it any.
+    pub(crate) async fn wait_until_closed(&self, group: GroupId) -> Result<()> {
+        let (document, mut nodes) = (&self.config.document, self.writers_of(group)?);
+        let is_member = |node: &Node| document.nodes().any(|(_, it)| it.machine == node.machine);
+        nodes.retain(|node| is_member(node) && self.has_another_shard(group));
+        let operator = Operator::new(&self.deployment)?;
+        persist(|| async {
+            for (Node { machine, .. }, status) in nodes.iter().zip(operator.statuses(&nodes).await) {
+                ensure!(
+                    status.is_ok_and(|status| status.is_closed),
+                    "{machine} may still take other groups' uploads or counts; have it run this release, or run `tally machine lost {machine}`"
+                );
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// One that was drained before it gave a key has no uploads, and can get none.
+    fn has_another_shard(&self, group: GroupId) -> bool {
+        let may_have_uploads =
+            |shard| !self.config.drained.contains(&shard) || self.keys_of(shard).next().is_some();
+        self.config.document.shards().any(|shard| shard != group && may_have_uploads(shard))
     }
 
     /// Whether `group` runs Raft, or has a node that serves. A shard's key shows nothing of that, since any node gives it.

@@ -97,6 +97,7 @@ pub(crate) async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "uploads_lately": node.intake.uploads_lately(),
         "lacks": node.lacks(),
         "gives_receipts": node.lacks_for_receipts().is_none(),
+        "is_closed": node.writing.is_closed(),
         "problems": node.problems(),
         "uncountable": node.counter.uncountable(),
     });

@@ -11,7 +11,7 @@ use axum::{
 };
 use configuration::Configuration;
 use segment::NodeId;
-use transport::{Problem, StatusCode};
+use transport::{Method, Problem, StatusCode};
 
 use crate::Node;
 
@@ -44,6 +44,27 @@ impl Node {
 
 pub(crate) fn names(configuration: &Configuration, node: NodeId) -> bool {
     configuration.document.nodes().any(|(id, _)| id == node.0)
+}
+
+/// Whether the triple of `node` is being removed.
+pub(crate) fn is_leaving(Configuration { document, .. }: &Configuration, node: NodeId) -> bool {
+    document.triple_of(node.0).is_some_and(|(triple, _)| document.removed.contains(&triple))
+}
+
+/// It looks again after the write. So each file that it has confirmed is in any listing that follows its word that it is closed.
+pub(crate) async fn refuse_files_while_leaving(
+    State(node): State<Arc<Node>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let is_file = request.method() == Method::PUT && request.uri().path().contains("/files/");
+    let check = || match is_file && is_leaving(&node.configuration.borrow(), node.config.id) {
+        true => Err(Problem::new(StatusCode::FORBIDDEN, "leaving", "this node's triple is being removed")),
+        false => Ok(()),
+    };
+    check()?;
+    let response = next.run(request).await;
+    check().map(|()| response)
 }
 
 pub(crate) async fn refuse_lost_callers(

@@ -14,7 +14,10 @@ use protocol::{
 };
 use transport::{Party, health_routes};
 
-use crate::{Node, health, membership::refuse_lost_callers};
+use crate::{
+    Node, health,
+    membership::{refuse_files_while_leaving, refuse_lost_callers},
+};
 
 /// The ledger passes on the calls of [copies](crate::copies).
 const STORES_CALLERS: &[Party] = &[Party::Aggregator, Party::Ledger];
@@ -34,6 +37,7 @@ pub(crate) fn router(node: &Arc<Node>) -> Router {
         .with_state(node.clone())
         .merge(store::routes(node.store.clone(), node.config.id, callers, STORES_CALLERS))
         .merge(health_routes(node.clone(), Some(callers)))
+        .layer(from_fn_with_state(node.clone(), refuse_files_while_leaving))
         .layer(from_fn_with_state(node.clone(), refuse_lost_callers))
 }
 

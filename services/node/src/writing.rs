@@ -47,6 +47,7 @@ struct Standing {
     first_slot: Option<Slot>,
     can_commit: bool,
     is_resting: bool,
+    is_closed: bool,
     awaits_publishing: bool,
     awaits_keepers: bool,
     awaited_stores: Vec<(SegmentId, NodeId)>,
@@ -69,6 +70,11 @@ impl Writing {
     /// Whether a batch would be saved now, as far as is known.
     pub fn can_commit(&self) -> bool {
         self.standing.borrow().can_commit
+    }
+
+    /// Whether it rests for good, since its triple is being removed.
+    pub fn is_closed(&self) -> bool {
+        self.standing.borrow().is_closed
     }
 
     /// Whether too few keepers answer for a batch to be saved.
@@ -159,6 +165,7 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
     let (started, mut tick, mut marked_at) = (Instant::now(), pin!(sleep(Duration::ZERO)), 0);
     let (mut calls, mut troubles) = (FuturesUnordered::new(), Troubles::default());
     let (mut is_resting, mut last_slot, mut first_batch) = (false, Slot(0), None::<(SegmentId, Put)>);
+    let mut is_closed = false;
     let mut waiting = HashMap::<BatchName, (Answer, Instant, Put)>::new();
     loop {
         let is_due_a_tick = tokio::select! {
@@ -195,7 +202,8 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
                 writer.mark_soon();
             }
             last_slot = last_slot_in_use(log.catalog.position().time());
-            is_resting = rests(node, &configuration.borrow(), &log.segments);
+            is_closed = membership::is_leaving(&configuration.borrow(), node.config.id);
+            is_resting = is_closed || rests(node, &configuration.borrow(), &log.segments);
             writer.set_resting(is_resting);
             let is_publishing = log.grew_at.is_some_and(|at| at.elapsed() < PUBLISHING_FOR);
             writer.tick(started.elapsed(), &log.segments, is_publishing);
@@ -217,6 +225,7 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
             first_slot: writer.first_slot(),
             can_commit,
             is_resting,
+            is_closed,
             awaits_publishing: writer.awaits_publishing(),
             awaits_keepers: !can_commit && !is_resting && troubles.leave_no_quorum_of(node.keepers.seats()),
             awaited_stores: writer.awaited_stores().filter(|(_, store)| troubles.has(*store)).collect(),

@@ -2,7 +2,7 @@
 
 use std::{
     env, fs,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Command,
     thread,
@@ -72,17 +72,33 @@ impl Fixture {
         let made_in = part.map_or(MADE_IN.to_owned(), |part| format!("{MADE_IN}/{part}"));
         for path in paths_in(&site.path("tally-local")) {
             if path.extension().is_some_and(|it| it == "toml" || it == "json") {
-                fs::write(&path, fs::read_to_string(&path).unwrap().replace(&made_in, folder)).unwrap();
+                replace_in(&path, &made_in, folder);
             }
         }
-        PHONES
-            .iter()
-            .filter(|_| part.is_none())
-            .for_each(|name| vouch_for_state(&site.path("phones").join(name)));
+        for path in paths_in(&site.path("phones")) {
+            match path.file_name().unwrap().to_str().unwrap() {
+                "state" => vouch_for_state(&path),
+                "vault-path" => replace_in(&path, &made_in, folder),
+                _ => {}
+            }
+        }
         Self { site }
     }
 
-    /// What 0.1 said before it was stopped, by the name of its file in `seen/`.
+    /// Copies the stopped deployment, and what was kept beside it, to where a fixture's `part` is made.
+    pub fn freeze_as(&self, part: &str) {
+        let (folder, made_in) = (self.site.folder.path(), format!("{MADE_IN}/{part}"));
+        fs::create_dir(&made_in).unwrap();
+        let mut copy = Command::new("cp");
+        run(copy.args(["-a", "clock.json", "seen", "tokens", "tally-local", &made_in]).current_dir(folder));
+        for path in paths_in(Path::new(&made_in)) {
+            if path.extension().is_some_and(|it| it == "toml" || it == "json") {
+                replace_in(&path, folder.to_str().unwrap(), &made_in);
+            }
+        }
+    }
+
+    /// What that release said before it was stopped, by the name of its file in `seen/`.
     pub fn seen(&self, name: &str) -> Value {
         serde_json::from_slice(&fs::read(self.site.path("seen").join(name)).unwrap()).unwrap()
     }
@@ -114,8 +130,23 @@ impl Fixture {
 
     /// Has a phone do a task of `tools/upgrade/phones.py` with today's SDK, by the deployment's clock.
     pub fn phone(&self, name: &str, task: &str) -> Value {
+        self.phone_with(None, name, task)
+    }
+
+    /// The same, with the SDK of the released `commit` if one is given.
+    pub fn phone_with(&self, commit: Option<&str>, name: &str, task: &str) -> Value {
         let (mut faketime, python) = (Command::new("faketime"), python_interpreter());
         faketime.envs(python.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        if let Some(commit) = commit {
+            let mut tar = Command::new("tar");
+            run(tar
+                .arg("xf")
+                .arg(repository("fixtures/sdks.tar.xz"))
+                .arg(commit)
+                .current_dir(&self.site.folder));
+            faketime.env("PYTHONPATH", self.site.path(commit));
+        }
+        faketime.env("HOME", self.site.path("phones"));
         faketime.envs([("NO_FAKE_STAT", "1"), ("DONT_FAKE_MONOTONIC", "1")]).current_dir(&self.site.folder);
         let offset = self.now().cast_signed() - (real_ms() / 1000).cast_signed();
         faketime.args(["-m", "-f", &format!("{offset:+}")]).arg(python.get_program());
@@ -132,17 +163,26 @@ impl Fixture {
     }
 }
 
-/// The SDK takes any copy of a folder for a restored backup. This makes the folder what it would be had it never moved:
-/// in format 1, the state ends with its stamp's inode number, name and time of creation.
-fn vouch_for_state(folder: &Path) {
-    let state = fs::File::options().read(true).write(true).open(folder.join("state")).unwrap();
-    let (end, mut name) = (state.metadata().unwrap().len(), [0; 8]);
-    state.read_exact_at(&mut name, end - 16).unwrap();
-    let stamp = fs::metadata(folder.join(format!("stamp-{:016x}", u64::from_le_bytes(name)))).unwrap();
+fn replace_in(path: &Path, old: &str, new: &str) {
+    fs::write(path, fs::read_to_string(path).unwrap().replace(old, new)).unwrap();
+}
+
+/// The SDK takes any copy of a folder or a vault for a restored backup. This makes it what it would be had it never moved: the state
+/// ends with its stamp's inode number, name and time of creation, which format 4 also gives a block earlier.
+fn vouch_for_state(path: &Path) {
+    let mut state = fs::read(path).unwrap();
+    let old: [u8; 24] = *state.last_chunk().unwrap();
+    let name: [u8; 8] = old.as_chunks().0[1];
+    let stamp =
+        fs::metadata(path.with_file_name(format!("stamp-{:016x}", u64::from_le_bytes(name)))).unwrap();
     let created = stamp.created().unwrap().duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64;
-    state
-        .write_all_at([stamp.ino().to_le_bytes(), name, created.to_le_bytes()].as_flattened(), end - 24)
-        .unwrap();
+    let new = [stamp.ino().to_le_bytes(), name, created.to_le_bytes()];
+    for start in 0..=state.len() - old.len() {
+        if state[start..].starts_with(&old) {
+            state[start..][..old.len()].copy_from_slice(new.as_flattened());
+        }
+    }
+    fs::write(path, state).unwrap();
 }
 
 /// Files and folders, at any depth. A running server may remove some meanwhile.

@@ -1,6 +1,9 @@
-//! Today's programs open what release 0.1 stored, and lose none of it.
+//! Today's programs open what earlier releases stored, and lose none of it. The tests in this file are of release 0.1.
 #![cfg(target_arch = "x86_64")]
 
+mod at_259f7c71;
+mod bridge;
+mod crowd;
 mod directory;
 pub mod fixture;
 mod format_2;
@@ -36,24 +39,28 @@ fn the_programs_do_not_pass_for_that_release() {
 fn the_log_the_releases_and_the_budgets_are_as_they_were() {
     with_fixture(|old| {
         let _up = old.site.up();
-        let (before, now) = (old.seen("entries.json"), old.json("audit entries"));
-        let [before, now] = [before, now].map(|log| fields(&log["entries"], &["/id", "/no_effect"]));
-        assert_eq!(now[..before.len()], before);
-
-        for (job, number) in [("daily", 1), ("daily", 2), ("ended", 1), ("retired", 1)] {
-            let (get, file) = (format!("release get {job} {number}"), format!("seen/{job}-{number}.raw"));
-            let [before, now] = [old.seen(&format!("{job}-{number}.json")), old.read(&get)]
-                .map(|release| fields(&release["rows"], &["/labels/0/name", "/estimates/0/value"]));
-            assert_eq!(now, before, "{get}");
-            let (raw, _) = old.site.output(&format!("{get} --format raw --token {}", old.token("kept")));
-            assert!(raw == fs::read(old.site.path(&file)).unwrap(), "{get} has other bytes");
-            old.site.ok(&format!("audit release {file}"));
-        }
-
-        let terms = ["/id", "/name", "/state", "/releases_charged", "/spending/epsilon_spent"];
-        assert_eq!(fields(&old.read("job list"), &terms), fields(&old.seen("jobs.json"), &terms));
-        old.assert_nothing_is_set_aside();
+        assert_the_log_the_releases_and_the_budgets_are_kept(old);
     });
+}
+
+fn assert_the_log_the_releases_and_the_budgets_are_kept(old: &Fixture) {
+    let (before, now) = (old.seen("entries.json"), old.json("audit entries"));
+    let [before, now] = [before, now].map(|log| fields(&log["entries"], &["/id", "/no_effect"]));
+    assert_eq!(now[..before.len()], before);
+
+    for (job, number) in [("daily", 1), ("daily", 2), ("ended", 1), ("retired", 1)] {
+        let (get, file) = (format!("release get {job} {number}"), format!("seen/{job}-{number}.raw"));
+        let [before, now] = [old.seen(&format!("{job}-{number}.json")), old.read(&get)]
+            .map(|release| fields(&release["rows"], &["/labels/0/name", "/estimates/0/value"]));
+        assert_eq!(now, before, "{get}");
+        let (raw, _) = old.site.output(&format!("{get} --format raw --token {}", old.token("kept")));
+        assert!(raw == fs::read(old.site.path(&file)).unwrap(), "{get} has other bytes");
+        old.site.ok(&format!("audit release {file}"));
+    }
+
+    let terms = ["/id", "/name", "/state", "/releases_charged", "/spending/epsilon_spent"];
+    assert_eq!(fields(&old.read("job list"), &terms), fields(&old.seen("jobs.json"), &terms));
+    old.assert_nothing_is_set_aside();
 }
 
 /// No front or group runs, so nobody could give a blob back.
@@ -140,13 +147,17 @@ fn the_groups_the_schema_and_who_may_call_are_as_they_were() {
 #[test]
 fn phones_keep_their_warnings_their_history_and_their_users_choices() {
     with_fixture(|old| {
-        for name in PHONES {
-            let (before, now) = (old.seen(&format!("phone-{name}.json")), old.phone(name, "look"));
-            assert_eq!(before["is_opted_out"], name == "opted-out");
-            assert_eq!(before["warnings"], u64::from(name == "waiting"));
-            assert_eq!(now, before, "{name}");
-        }
+        assert_phones_are_as_they_were(old);
     });
+}
+
+fn assert_phones_are_as_they_were(old: &Fixture) {
+    for name in PHONES {
+        let (before, now) = (old.seen(&format!("phone-{name}.json")), old.phone(name, "look"));
+        assert_eq!(before["is_opted_out"], name == "opted-out");
+        assert_eq!(before["warnings"], u64::from(name == "waiting"));
+        assert_eq!(now, before, "{name}");
+    }
 }
 
 #[test]
@@ -163,33 +174,37 @@ fn phones_that_have_been_opened_once_keep_their_users_choices_though_their_state
 #[test]
 fn phones_finish_their_day_and_the_week_counts_each_upload_once() {
     with_fixture(|old| {
-        let (_up, today) = (old.site.up(), old.now() / DAY * DAY);
-        for name in ["waiting", "pending", "unconfirmed"] {
-            let phone = old.phone(name, "check-in");
-            assert_eq!(phone["code"], "saved", "{name}");
-            let upload = json!([today + 10 * HOUR, "SAVED", ["region PT: one phone"]]);
-            assert_eq!(fields(&phone["history"], &["/time", "/delivery", "/counts/weekly"])[0], upload);
-        }
-        assert_eq!(old.phone("opted-out", "check-in")["code"], "opted-out");
-        // The issuer remembers that this account has had its token.
-        fs::copy(old.site.path("phones/waiting.credential"), old.site.path("phones/second.credential"))
-            .unwrap();
-        old.phone("second", "opt-in");
-        assert_eq!(old.phone("second", "fetch-tokens")["code"], "unissued");
-
-        // The week began two days ago.
-        for day in 1..=5 {
-            old.set_clock(today + day * DAY + 2 * HOUR, 60.0);
-            old.read(&format!("release get daily {}", day + 2));
-        }
-        let uploads = 2 * (CROWD + 4) + CROWD + 3;
-        let week = old.read("release get weekly 1");
-        let number = |pointer| week.pointer(pointer).and_then(Value::as_f64).expect(pointer);
-        let error = number("/rows/0/estimates/0/value") - uploads as f64;
-        assert!(error.abs() < 6.0 * number("/columns/0/standard_deviation"), "{week}");
-        assert_eq!(uploads_closed(old), uploads);
-        old.assert_nothing_is_set_aside();
+        let _up = old.site.up();
+        finish_the_day_and_the_week(old);
     });
+}
+
+fn finish_the_day_and_the_week(old: &Fixture) {
+    let today = old.now() / DAY * DAY;
+    for name in ["waiting", "pending", "unconfirmed"] {
+        let phone = old.phone(name, "check-in");
+        assert_eq!(phone["code"], "saved", "{name}");
+        let upload = json!([today + 10 * HOUR, "SAVED", ["region PT: one phone"]]);
+        assert_eq!(fields(&phone["history"], &["/time", "/delivery", "/counts/weekly"])[0], upload);
+    }
+    assert_eq!(old.phone("opted-out", "check-in")["code"], "opted-out");
+    // The issuer remembers that this account has had its token.
+    fs::copy(old.site.path("phones/waiting.credential"), old.site.path("phones/second.credential")).unwrap();
+    old.phone("second", "opt-in");
+    assert_eq!(old.phone("second", "fetch-tokens")["code"], "unissued");
+
+    // The week began two days ago.
+    for day in 1..=5 {
+        old.set_clock(today + day * DAY + 2 * HOUR, 60.0);
+        old.read(&format!("release get daily {}", day + 2));
+    }
+    let uploads = 2 * (CROWD + 4) + CROWD + 3;
+    let week = old.read("release get weekly 1");
+    let number = |pointer| week.pointer(pointer).and_then(Value::as_f64).expect(pointer);
+    let error = number("/rows/0/estimates/0/value") - uploads as f64;
+    assert!(error.abs() < 6.0 * number("/columns/0/standard_deviation"), "{week}");
+    assert_eq!(uploads_closed(old), uploads);
+    old.assert_nothing_is_set_aside();
 }
 
 /// All the uploads that the log's closes say were counted. None may say that a slot was lost.
