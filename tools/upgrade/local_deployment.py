@@ -14,8 +14,6 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 # Where `build-old` leaves release 0.1.
 OLD = REPOSITORY / "target/released/0.1"
 OLD_TALLY = OLD / "target/debug/tally"
-# Where `build-format-2` leaves commit 0a02a54c.
-FORMAT_2 = REPOSITORY / "target/released/0a02a54c/target"
 PATIENCE_S = 180
 
 T = TypeVar("T")
@@ -23,6 +21,12 @@ T = TypeVar("T")
 
 class Failed(Exception):
     """A command failed, or something is not yet so."""
+
+
+def released(commit: str) -> tuple[Path, Path]:
+    """Where `build-released` leaves the `tally` of that commit, and its SDK."""
+    target = REPOSITORY / "target/released" / commit / "target"
+    return target / "release/tally", target / "sdk/python"
 
 
 def eventually(attempt: Callable[[], T]) -> T:
@@ -42,7 +46,7 @@ def demand(is_so: object, complaint: str) -> None:
 
 
 class LocalDeployment:
-    """`folder` holds `tally-local`, `clock.json` and the machines' logs. Phones run `sdk`."""
+    """`folder` holds `tally-local`, `clock.json`, the machines' logs, and `phones`, which is their home. Phones run `sdk`."""
 
     def __init__(self, folder: Path, program: Path = OLD_TALLY, sdk: Path = OLD / "python") -> None:
         self.folder, self.program, self.sdk = folder, program, sdk
@@ -119,6 +123,7 @@ class LocalDeployment:
     def phones(self, task: str, names: list[str], expect: str | None = None) -> list[dict[str, Any]]:
         """Runs a task of phones.py on phones whose clocks agree with the deployment's."""
         environment = os.environ | {"PYTHONPATH": str(self.sdk), "NO_FAKE_STAT": "1", "DONT_FAKE_MONOTONIC": "1"}
+        environment["HOME"] = str(self.folder / "phones")
         command = ["faketime", "-m", "-f", f"{self.now() - int(time.time()):+}", sys.executable]
         command += [str(Path(__file__).with_name("phones.py")), "tally-local/public", task]
         command += [f"phones/{name}" for name in names]

@@ -21,6 +21,8 @@ HOUR, DAY = 3600, 86_400
 DAY_0 = 20_457 * DAY
 CROWD = [f"crowd-{number}" for number in range(200)]
 KEPT_PHONES = ["waiting", "pending", "unconfirmed", "opted-out"]
+KEPT_FILES = ["clock.json", "seen", "tokens", "tally-local"]
+KEPT_FILES += [f"phones/{name}{suffix}" for name in KEPT_PHONES for suffix in ("", ".credential")]
 JOBS = {
     "weekly": "epsilon = 2.2, noise = 12, releases = '1w'",
     "daily": "epsilon = 1.5, noise = 15, releases = '1d'",
@@ -56,13 +58,13 @@ def pass_time(site: LocalDeployment, day: int, hour: int) -> None:
 
 
 def publish(site: LocalDeployment) -> None:
-    site.insist(f"build publish {AGGREGATOR} --commit a628eab1")
+    """Two models, and all the jobs."""
     for version in (1, 2):
-        (FOLDER / "model").mkdir(exist_ok=True)
-        (FOLDER / "model/weights").write_text(f"the weights of model {version}")
+        (site.folder / "model").mkdir(exist_ok=True)
+        (site.folder / "model/weights").write_text(f"the weights of model {version}")
         site.insist(f"model publish --version {version} model")
     for name, options in JOBS.items():
-        (FOLDER / f"{name}.sql").write_text(
+        (site.folder / f"{name}.sql").write_text(
             f"SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}, threshold = 50, max_groups_contributed = 1,"
             " start = '2026-01-05') region FROM warnings GROUP BY region"
         )
@@ -103,16 +105,17 @@ def leave_phones(site: LocalDeployment) -> None:
     site.phones("lose-receipt", ["unconfirmed"], expect="unanswered")
     site.phones("opt-out", ["opted-out"])
     for name, state in zip(KEPT_PHONES, site.phones("look", KEPT_PHONES), strict=True):
-        (SEEN / f"phone-{name}.json").write_text(json.dumps(state))
+        (site.folder / f"seen/phone-{name}.json").write_text(json.dumps(state))
 
 
 def keep_releases(site: LocalDeployment) -> None:
+    seen = site.folder / "seen"
     for name, numbers in {"daily": [1, 2], "ended": [1], "retired": [1]}.items():
         for number in numbers:
-            (SEEN / f"{name}-{number}.raw").write_bytes(site.insist(f"release get {name} {number} --format raw"))
-            (SEEN / f"{name}-{number}.json").write_bytes(site.insist(f"release get {name} {number} --json"))
+            (seen / f"{name}-{number}.raw").write_bytes(site.insist(f"release get {name} {number} --format raw"))
+            (seen / f"{name}-{number}.json").write_bytes(site.insist(f"release get {name} {number} --json"))
     for listing in ("job", "group"):
-        (SEEN / f"{listing}s.json").write_bytes(site.insist(f"{listing} list --json"))
+        (seen / f"{listing}s.json").write_bytes(site.insist(f"{listing} list --json"))
 
 
 def change_access(site: LocalDeployment) -> None:
@@ -159,13 +162,11 @@ def restart_until_logged(site: LocalDeployment, machine: str) -> None:
     eventually(lambda: demand(withdrawals() > before, f"the change on {machine} is not logged"))
 
 
-def pack() -> None:
+def pack(folder: Path, contents: list[str], name: str) -> None:
     """Each aggregator's folder has the same build, and each phone's files are padded, so the window must be long."""
-    contents = ["clock.json", "seen", "tokens", "tally-local"]
-    contents += [f"phones/{name}{suffix}" for name in KEPT_PHONES for suffix in ("", ".credential")]
     tar = ["tar", "--create", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "--sparse"]
-    archive = REPOSITORY / "fixtures/0.1.tar.xz"
-    subprocess.run([*tar, "-I", "xz -9", "--file", archive, *contents], cwd=FOLDER, check=True)
+    archive = REPOSITORY / "fixtures" / name
+    subprocess.run([*tar, "-I", "xz -9", "--file", archive, *contents], cwd=folder, check=True)
     print(f"{archive} has {archive.stat().st_size:,} bytes")
 
 
@@ -180,6 +181,7 @@ def main() -> None:
         # So that one replica has a checkpoint, and the others only their logs.
         edit(MACHINES / "ledger-3/ledger.toml", "every_bytes = 8388608", "every_bytes = 1048576")
         site.start()
+        site.insist(f"build publish {AGGREGATOR} --commit a628eab1")
         publish(site)
         site.install_phones(CROWD + KEPT_PHONES)
         change_groups_and_keys(site)
@@ -194,7 +196,7 @@ def main() -> None:
         keep_releases(site)
         change_access(site)
         (SEEN / "entries.json").write_bytes(site.insist("audit entries --json"))
-    pack()
+    pack(FOLDER, KEPT_FILES, "0.1.tar.xz")
     shutil.rmtree(FOLDER)
 
 

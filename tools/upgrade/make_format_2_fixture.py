@@ -4,8 +4,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from local_deployment import FORMAT_2, REPOSITORY, LocalDeployment
-from make_fixture import ADDRESS, CROWD, DAY_0, HOUR, JOBS, pass_time, play_day
+from local_deployment import REPOSITORY, LocalDeployment, released
+from make_fixture import ADDRESS, CROWD, DAY_0, HOUR, JOBS, pack, pass_time, play_day
 
 # The configurations name each clock plan by its path below this, which the tests replace.
 FOLDER = Path("/tmp/tally-fixture")
@@ -52,7 +52,7 @@ def keep_what_it_says(site: LocalDeployment) -> None:
 
 def make(core: str) -> None:
     (FOLDER / core).mkdir()
-    with LocalDeployment(FOLDER / core, FORMAT_2 / "release/tally", FORMAT_2 / "sdk/python") as site:
+    with LocalDeployment(FOLDER / core, *released("0a02a54c")) as site:
         site.set_clock(DAY_0 + 20 * HOUR, 0)
         site.tally(f"init --address {ADDRESS} --test-clock clock.json --core {core}")
         site.start()
@@ -67,16 +67,12 @@ def make(core: str) -> None:
 
 
 def main() -> None:
-    subprocess.run([REPOSITORY / "tools/upgrade/build-format-2"], check=True)
+    subprocess.run([REPOSITORY / "tools/upgrade/build-released", "0a02a54c"], check=True)
     FOLDER.mkdir()
     for core in CORES:
         make(core)
     kept = ["clock.json", "seen", "tokens", "tally-local", f"phones/{CROWD[0]}.credential"]
-    tar = ["tar", "--create", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "--sparse", "-I", "xz -9"]
-    archive = REPOSITORY / "fixtures/deployments-format-2.tar.xz"
-    contents = [f"{core}/{name}" for core in CORES for name in kept]
-    subprocess.run([*tar, "--file", archive, *contents], cwd=FOLDER, check=True)
-    print(f"{archive} has {archive.stat().st_size:,} bytes")
+    pack(FOLDER, [f"{core}/{name}" for core in CORES for name in kept], "deployments-format-2.tar.xz")
     shutil.rmtree(FOLDER)
 
 

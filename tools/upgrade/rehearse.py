@@ -2,7 +2,8 @@
 
 Upgrades earlier releases to the code in target/debug, under load and as the manual says. This is `make upgrade-test`.
 The phones, the analysts and the judge of each run are the earlier release's own. The folder stays if a check fails.
-They cannot speak TLS to the ledger, so a second run, START-tls, rotates the tokens under today's fleet.
+Those from before TLS cannot outlast a rotation of the tokens, so a second run, START-tls, rotates them under today's fleet.
+After the load, every run takes the bridge's remaining steps, and ends on nodes alone.
 """
 
 import json
@@ -17,7 +18,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from local_deployment import FORMAT_2, OLD, OLD_TALLY, REPOSITORY, Failed, LocalDeployment, demand, eventually
+from local_deployment import OLD, OLD_TALLY, REPOSITORY, Failed, LocalDeployment, demand, eventually, released
 
 NEW = REPOSITORY / "target/debug"
 WORKLOAD = Path(__file__).with_name("workload.toml")
@@ -26,9 +27,14 @@ SET_UP_S = 45
 # For each start: its `tally`, its SDK, and any options for `tally init`.
 STARTS = {
     "0.1": (OLD_TALLY, OLD / "python", ""),
-    "0a02a54c-raft": (FORMAT_2 / "release/tally", FORMAT_2 / "sdk/python", "--core raft"),
-    "0a02a54c-segments": (FORMAT_2 / "release/tally", FORMAT_2 / "sdk/python", "--core segments"),
+    "0a02a54c-raft": (*released("0a02a54c"), "--core raft"),
+    "0a02a54c-segments": (*released("0a02a54c"), "--core segments"),
+    "259f7c71-raft": (*released("259f7c71"), "--core raft"),
+    "259f7c71-segments": (*released("259f7c71"), "--core segments"),
 }
+WITHOUT_TLS = ["0.1", "0a02a54c-raft", "0a02a54c-segments"]
+# Protocol seconds in a real one, while the drained groups wait for their week to pass.
+WAITING_SPEED = 3600
 
 
 def upgrade(site: LocalDeployment) -> None:
@@ -40,7 +46,14 @@ def upgrade(site: LocalDeployment) -> None:
         site.program = NEW / "tally"
         site.restart(*site.machines())
     print("Every machine runs the new `tally`.")
-    site.tally(f"upgrade {NEW}/tally-aggregator --commit new")
+    line = f"upgrade {NEW}/tally-aggregator --commit new"
+    try:
+        site.tally(line)
+    except Failed as refusal:
+        # The tokens of 0.1 are not rotated yet, so its keepers lack the nodes' key until they restart.
+        demand("segments_key" in str(refusal), str(refusal))
+        site.restart(*(name for name in site.machines() if name.startswith("witness")))
+        site.tally(line)
     print("The new build is ready.")
 
 
@@ -79,14 +92,35 @@ def demand_no_fault_but_probes(site: LocalDeployment) -> None:
 
 
 def end_plain_text(site: LocalDeployment) -> None:
-    """The steps for TLS in CHANGELOG.md, which follow the upgrade."""
-    upgrade(site)
+    """The steps for TLS in CHANGELOG.md."""
     demand(b"without TLS" in site.insist("status"), "`tally status` does not ask for a rotation")
     for step in ("add", "switch", "retire"):
         site.tally(f"role-tokens {step}")
         site.restart(*site.machines())
     demand(b"without TLS" not in site.insist("status"), "links may still do without TLS")
     print("Every server refuses plain text.")
+
+
+def upgrade_and_end_plain_text(site: LocalDeployment) -> None:
+    upgrade(site)
+    end_plain_text(site)
+
+
+def leave_raft(site: LocalDeployment) -> None:
+    """Does what `tally migrate` says is left, and then starts every machine from the finished files."""
+    site.set_clock(site.now(), 0)
+    if b"role-tokens add" in site.insist("migrate"):
+        end_plain_text(site)
+    site.set_clock(site.now(), WAITING_SPEED)
+    for group in re.findall(r"`tally group remove (\d+)`", site.insist("migrate").decode()):
+        site.insist(f"group drain {group} --wait")
+        site.insist(f"group remove {group}")
+    site.set_clock(site.now(), 0)
+    site.stop(*(site.running.keys() - site.machines()))
+    site.insist("migrate --finish")
+    site.restart(*site.machines())
+    demand('"raft"' not in (site.folder / "tally-local/admin/topology.toml").read_text(), "a Raft group is left")
+    print("Only nodes are left, and the migration is finished.")
 
 
 def under_load(site: LocalDeployment, options: str, player: Path, steps: Callable[[LocalDeployment], None]) -> None:
@@ -148,24 +182,23 @@ def counted_serials(events: list[dict[str, Any]]) -> set[int]:
 
 def check_in_with_the_old_sdk(site: LocalDeployment) -> None:
     """After the load, since the judge would find an upload that its fleet did not send."""
-    site.set_clock(site.now(), 0)
-    site.insist("status")
     site.install_phones(["old"])
     site.phones("warn", ["old"])
     site.phones("check-in", ["old"], expect="saved")
-    print("The old SDK gets `saved`.")
+    print("The old SDK gets `saved` from nodes.")
 
 
 def rehearse(start: str) -> None:
     program, sdk, options = STARTS[start.removesuffix("-tls")]
     folder = Path(tempfile.mkdtemp(prefix="tally-upgrade-"))
-    print(f"Upgrading {start} in {folder}, which takes about six minutes.")
+    print(f"Upgrading {start} in {folder}, which takes about ten minutes.")
     with LocalDeployment(folder, program, sdk) as site:
         if start.endswith("-tls"):
-            under_load(site, options, NEW / "tally", end_plain_text)
+            under_load(site, options, NEW / "tally", upgrade_and_end_plain_text)
         else:
             under_load(site, options, program, upgrade)
         check_the_run(folder)
+        leave_raft(site)
         check_in_with_the_old_sdk(site)
         site.insist("audit entries")
     set_aside = list(folder.rglob("*aside*"))
@@ -174,5 +207,5 @@ def rehearse(start: str) -> None:
 
 
 if __name__ == "__main__":
-    for name in sys.argv[1:] or [start + suffix for start in STARTS for suffix in ("", "-tls")]:
+    for name in sys.argv[1:] or [*STARTS, *(f"{start}-tls" for start in WITHOUT_TLS)]:
         rehearse(name)
