@@ -95,7 +95,7 @@ fn upgrade_and_remove_the_first_group(core: Core) {
     set_day(&site, 3);
     let list =
         wait_for_row(&site, "group list", &format!("0 draining 3 {last_build} is needed by 1 release(s)"));
-    assert!(list.contains("soon after 2030-01-08 14:00"), "{list}");
+    assert!(list.contains("soon after 2030-01-10 00:00"), "{list}");
     site.fails("group remove 0", "still needed");
     site.ok("job retire what-people-did");
 

@@ -10,7 +10,8 @@ use crate::site::eventually;
 
 fn assert_it_opens_whole(core: &str) {
     with_archive("259f7c71.tar.xz", Some(core), |old| {
-        assert_phones_are_as_they_were(old);
+        // That SDK also shows a warning that it has sent, for as long as its user may act on it.
+        assert_phones_are_as_they_were(old, [2, 1, 1, 0]);
         let _up = old.site.up();
         eventually(|| old.site.run("status"));
         assert_the_log_the_releases_and_the_budgets_are_kept(old);

@@ -368,10 +368,12 @@ impl<'a> Crossing<'a> {
         self.insist("status");
     }
 
-    /// At 02:00, once the day before is released.
+    /// Returns once the day before is released. The clock hurries through its slots' grace, and then leaves phones time.
     fn go_to_day(&self, day: u64) {
-        self.old.set_clock(self.midnight + day * DAY + 2 * HOUR, 60.0);
+        self.old.set_clock(self.midnight + day * DAY + 2 * HOUR, 240.0);
         self.old.read(&format!("release get daily {}", day + 2));
+        self.old.set_clock(self.old.now(), 10.0);
+        eprintln!("TIMING day {day} {:?} {}", SystemTime::now(), self.old.now() % DAY / 60);
     }
 
     fn crowd_checks_in(&mut self, name: &str) {

@@ -147,15 +147,15 @@ fn the_groups_the_schema_and_who_may_call_are_as_they_were() {
 #[test]
 fn phones_keep_their_warnings_their_history_and_their_users_choices() {
     with_fixture(|old| {
-        assert_phones_are_as_they_were(old);
+        assert_phones_are_as_they_were(old, [1, 0, 0, 0]);
     });
 }
 
-fn assert_phones_are_as_they_were(old: &Fixture) {
-    for name in PHONES {
+fn assert_phones_are_as_they_were(old: &Fixture, warnings: [u64; 4]) {
+    for (name, warnings) in PHONES.into_iter().zip(warnings) {
         let (before, now) = (old.seen(&format!("phone-{name}.json")), old.phone(name, "look"));
         assert_eq!(before["is_opted_out"], name == "opted-out");
-        assert_eq!(before["warnings"], u64::from(name == "waiting"));
+        assert_eq!(before["warnings"], warnings);
         assert_eq!(now, before, "{name}");
     }
 }
