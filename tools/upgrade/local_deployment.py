@@ -46,7 +46,7 @@ def demand(is_so: object, complaint: str) -> None:
 
 
 class LocalDeployment:
-    """`folder` holds `tally-local`, `clock.json`, the machines' logs, and `phones`, which is their home. Phones run `sdk`."""
+    """`folder` holds `tally-local`, `clock.json` and the machines' logs. Phones run `sdk`, and live in `phones`."""
 
     def __init__(self, folder: Path, program: Path = OLD_TALLY, sdk: Path = OLD / "python") -> None:
         self.folder, self.program, self.sdk = folder, program, sdk

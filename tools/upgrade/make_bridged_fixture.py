@@ -13,7 +13,8 @@ def main() -> None:
     subprocess.run([REPOSITORY / "tools/build-release"], check=True)
     FOLDER.mkdir()
     environment = os.environ | {"TALLY_FREEZE_WITH": str(REPOSITORY / "target/release/tally-aggregator")}
-    subprocess.run(["make", "one", "IN=commands", "NAME=released::bridge::"], cwd=REPOSITORY, env=environment, check=True)
+    tests = ["make", "one", "IN=commands", "NAME=released::bridge::"]
+    subprocess.run(tests, cwd=REPOSITORY, env=environment, check=True)
     pack(FOLDER, sorted(part.name for part in FOLDER.iterdir()), "bridged.tar.xz")
     shutil.rmtree(FOLDER)
 

@@ -2,7 +2,7 @@
 
 Upgrades earlier releases to the code in target/debug, under load and as the manual says. This is `make upgrade-test`.
 The phones, the analysts and the judge of each run are the earlier release's own. The folder stays if a check fails.
-Those from before TLS cannot outlast a rotation of the tokens, so a second run, START-tls, rotates them under today's fleet.
+Those from before TLS cannot outlast a rotation of the tokens, so START-tls rotates them under today's fleet.
 After the load, every run takes the bridge's remaining steps, and ends on nodes alone.
 """
 

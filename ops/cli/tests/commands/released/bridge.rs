@@ -373,7 +373,6 @@ impl<'a> Crossing<'a> {
         self.old.set_clock(self.midnight + day * DAY + 2 * HOUR, 240.0);
         self.old.read(&format!("release get daily {}", day + 2));
         self.old.set_clock(self.old.now(), 10.0);
-        eprintln!("TIMING day {day} {:?} {}", SystemTime::now(), self.old.now() % DAY / 60);
     }
 
     fn crowd_checks_in(&mut self, name: &str) {
