@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use protocol::Hash;
-use transport::{Health, Metrics};
+use transport::{Health, Metrics, Party};
 
 use crate::{Node, counter::awaits_a_seal};
 
@@ -12,10 +12,18 @@ impl Node {
     /// What keeps it from giving receipts, in words that follow "it waits for". Keepers come early, since the ledger needs them too.
     fn lacks_for_receipts(&self) -> Option<String> {
         self.lacks_membership()
+            .or_else(|| self.lacks_a_token())
             .or_else(|| self.writing.awaited_keepers())
             .or_else(|| self.keys.lacks())
             .or_else(|| self.copies.lacks())
             .or_else(|| self.writing.lacks())
+    }
+
+    /// Its peers' refusals would send the operator to his own folder, which is not at fault.
+    fn lacks_a_token(&self) -> Option<String> {
+        let is_revoked =
+            self.config.callers.revoked().contains(self.config.token.shown_to(Party::Aggregator).reveal());
+        is_revoked.then(|| "a new token, since its own was rotated away: run `tally machine update` there, and restart it".into())
     }
 
     /// What keeps it from being ready, in the same words. Its triple can spare no other machine until then.

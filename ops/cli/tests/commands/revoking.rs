@@ -172,7 +172,7 @@ fn a_node_that_missed_its_restart_and_sends_a_revoked_token_is_not_ready() {
     crate::site::eventually(|| {
         let table = String::from_utf8_lossy(&stage.site.output("status").0).into_owned();
         let row = table.lines().find(|row| row.starts_with("aggregator-0-3"));
-        if row.is_some_and(|row| row.contains("was rotated away")) { Ok(()) } else { Err(table) }
+        if row.is_some_and(|row| row.contains("its own was rotated away")) { Ok(()) } else { Err(table) }
     });
     assert!(!stage.is_ready("aggregator-0-3") && stage.site.run("status").is_err());
     stage.cluster.process("aggregator-0-3").unwrap().restart().unwrap();

@@ -18,7 +18,8 @@ use super::{
     turns::Turn,
 };
 use crate::{
-    keys::{Build, Found, secure},
+    Node,
+    keys::{Build, Found, may_be_in_use, secure},
     node::Setback,
 };
 
@@ -51,7 +52,11 @@ struct Tally<'a> {
 /// Reads the slot's chains in the ledger's order, stores the checkpoint, and logs the closes.
 pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     let (node, &Count { shard, slot, ref keys, previous }) = (&turn.node, count);
-    let build = build_of(node, &keys[0]).await?;
+    // No node runs a build that phones refuse, and its slots must close all the same. The chains still have to show that they are empty.
+    let build = match build_of(node, &keys[0]).await {
+        Err(_) if !keys.iter().any(|key| is_in_use(node, key)) => None,
+        build => Some(build?),
+    };
     let _room = node.counter.counts.acquire().await?;
     let (asked, began) = (losses::Asked::now(node), Instant::now());
     let chains = match node.log.borrow().segments.contents(slot) {
@@ -64,7 +69,11 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     let secret_of = |key: &PublicKey| SealingKeyId::of_batches(key, slot.day());
     let mut secrets = BTreeMap::new();
     for key in keys {
-        secrets.insert(*key, secure(node, &build, secret_of(key)).await);
+        let found = match &build {
+            Some(build) => secure(node, build, secret_of(key)).await,
+            None => Ok(Found::LackedByAll),
+        };
+        secrets.insert(*key, found);
     }
 
     let mut tally = None;
@@ -82,17 +91,18 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
             };
             for section in batch.sections().iter().filter(|section| section.header.slot == slot) {
                 let key = section.header.key;
-                match secrets.get(&key) {
-                    None => continue,
-                    Some(Ok(Found::Held)) => {}
-                    Some(Ok(Found::LackedByAll)) => {
+                let Some(secret) = secrets.get(&key) else { continue };
+                let build = build.as_ref().ok_or("it does not run the build of a key that has uploads")?;
+                match secret {
+                    Ok(Found::Held) => {}
+                    Ok(Found::LackedByAll) => {
                         return losses::log(turn, asked, shard, lost(&[key]), "a key").await;
                     }
-                    Some(Err(why)) => return Err(why.to_string().into()),
+                    Err(why) => return Err(why.to_string().into()),
                 }
                 let tally = match &mut tally {
                     Some(tally) => tally,
-                    None => tally.insert(Tally::begin(turn, &build, count, &key).await?),
+                    None => tally.insert(Tally::begin(turn, build, count, &key).await?),
                 };
                 tally.add(section.clone()).await?;
             }
@@ -120,6 +130,13 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     // Commit point. Crash earlier: another node counts the same uploads, and these files are deleted.
     turn.close(shard, keys.iter().flat_map(close).collect()).await;
     Ok(())
+}
+
+fn is_in_use(node: &Node, key: &PublicKey) -> bool {
+    let (configuration, log) = (node.configuration.borrow().clone(), node.log.borrow());
+    log.catalog
+        .key(key)
+        .is_none_or(|(key, _)| may_be_in_use(&log.catalog, &configuration.document.endorsers, key))
 }
 
 /// The mark of a slot with no uploads. If it named a checkpoint that is gone, that loss would take this slot too.

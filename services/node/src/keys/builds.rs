@@ -24,7 +24,11 @@ use tokio::{
 };
 use transport::{Bytes, Method, Problem};
 
-use super::{Build, needs::is_finished, upkeep};
+use super::{
+    Build,
+    needs::{is_finished, may_be_in_use},
+    upkeep,
+};
 use crate::Node;
 
 /// `GET`, with a measurement after a slash: that build's binary.
@@ -60,7 +64,7 @@ pub(super) async fn run(node: &Arc<Node>) -> anyhow::Error {
         let document = &configuration.borrow_and_update().clone().document;
         let wanted = wanted(&log.borrow().catalog, document, &mut finished);
         let (size, mut failures) = (log.borrow().catalog.position().size(), BTreeMap::new());
-        let needed = wanted.keys().copied().filter(|build| Some(*build) != document.next_build);
+        let needed = wanted.keys().copied().filter(|build| is_needed(node, document, *build));
         node.keys.needed.send_replace(needed.collect());
         for (build, day) in wanted.iter().filter(|(build, _)| node.keys.build(**build).is_none()) {
             match start(node, document, *build, *day).await {
@@ -105,6 +109,16 @@ fn wanted(catalog: &Catalog, document: &Document, finished: &mut BTreeSet<Day>) 
         }
     }
     wanted
+}
+
+/// Whether the node is not ready without a wanted `build`. Anyone who can append can log a key of a build that phones refuse.
+fn is_needed(node: &Node, document: &Document, build: Hash) -> bool {
+    let is_in_use = || {
+        let catalog = &node.log.borrow().catalog;
+        catalog.keys().any(|key| key.build() == build && may_be_in_use(catalog, &document.endorsers, key))
+    };
+    Some(build) != document.next_build
+        && (Some(build) == document.build || node.keys.build(build).is_some() || is_in_use())
 }
 
 async fn start(node: &Node, document: &Document, build: Hash, day: Day) -> Result<Arc<Build>> {

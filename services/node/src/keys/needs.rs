@@ -7,7 +7,7 @@ use std::{
 
 use aggregator::api::SealingKeyId;
 use enclave_host::KeyName;
-use protocol::{Catalog, CheckedKey, Day, GroupId, Hash, KeyTerms, PublicKey, Slot};
+use protocol::{Catalog, CheckedKey, Day, Endorsers, GroupId, Hash, KeyTerms, PublicKey, Slot};
 
 /// What the log asks of one build's keyring.
 #[derive(Clone, Default)]
@@ -98,6 +98,13 @@ impl Needs {
 
 fn is_closed(catalog: &Catalog, key: &KeyTerms) -> bool {
     key.slots.iter().all(|slot| catalog.closing(&key.public, slot).is_some())
+}
+
+/// Whether some offer of `key` had enough endorsements of its build that a phone may have accepted it.
+pub(crate) fn may_be_in_use(catalog: &Catalog, endorsers: &Endorsers, key: &CheckedKey) -> bool {
+    let mut offers =
+        catalog.offers_during(key.slots).filter(|it| it.keys().iter().any(|it| it.public == key.public));
+    offers.any(|offer| endorsing::had_quorum(catalog, endorsers, offer, key.build()))
 }
 
 /// Whether the keys of `day` have expired, all that were offered are closed, and no release needs their counts.
