@@ -6,6 +6,7 @@ The attacks and accidents had been written against Raft groups. Their ports fail
 | Test | Cause | Fix |
 |---|---|---|
 | `a36_` | Shards followed the last offered build that any **one** endorser vouched for. No node runs such a build, so no key was ever drawn again. With tokens on, a day's first offer needed no endorser at all | The last build needs the whole quorum, for its own day or the day in hand. A day's first offer binds only if some phone may have accepted it |
+| `a36_`, once it also asked for the release | Every node waited for an enclave of that build, and called itself not serving. Nobody could close its key's slots, so its day had no release | A build that phones refused is not needed. Its slots close as unused, but only once the batches show nothing under its key, since an app may have heeded fewer endorsers than we think |
 | `a_group_that_is_in_no_backup_` | A drained shard's last key was lost with the disks. It gets no other, so its probes failed, and the floor waited a day for every shard | A node answers a probe once every node has said that it lacks the key |
 | `f10_a_replacement_` | A replacement could take its build only from the ledger, which had lost it | It asks the other nodes, and checks the hash |
 | `k22c_a_power_cut_that_spares_` | [Sealers ignored lineage](sealers-accept-lineage.md) | |
