@@ -17,4 +17,6 @@ different numbers in different views, and in the CSV. Neither was built.
 **Bars went below their numbers.** Beside them, a five-digit interval was broken in the middle of a number at 1,440 pixels. The first fix kept "25,010,000 to 32,419,000" on one line, and
 that broke at 700 pixels, so an interval may now wrap between its ends.
 
+**Two more of the kind.** A job that replaced another said when to expect the old job's release, and a retired job was refused only after "this cannot be undone". The page now opens on the new job's own first release, and the plan refuses what creating would.
+
 **No button retires a job.** `tally console` passes on no such request, and a test holds it to that. The page names the command.

@@ -83,3 +83,22 @@ browse("two jobs with the page's defaults are both logged, and the pages say wha
   await see(page, new RegExp(`^${left[0]}% of a phone’s limit is free`));
   await see(page.getByRole("row", { name: /^warnings-reported-2/ }), /^ε 0 spent$/);
 });
+
+browse("a job that was retired is refused before anyone is asked to confirm it", async (page) => {
+  await openEditor(page);
+  await page.getByLabel("Name").fill("once");
+  // A fixed start makes it the same job, whatever the time is by then.
+  const start = new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 10);
+  const sql = `SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.5, start = '${start}') COUNT(*) AS uploads FROM check_ins`;
+  await page.getByLabel("SQL").fill(sql);
+  page.once("dialog", (dialog) => dialog.accept());
+  await createButton(page).click();
+  await see(page, "“once” is in the public ledger");
+  tally("job", "retire", "once");
+  await see(page.getByRole("row", { name: /^once/ }), /^retired$/);
+  await openEditor(page);
+  await page.getByLabel("Name").fill("once");
+  await page.getByLabel("SQL").fill(sql);
+  await see(page.getByRole("alert"), "logged and retired");
+  assert.ok(await createButton(page).isDisabled());
+});

@@ -263,6 +263,17 @@ browse("an earlier job's numbers are not shown under a later job's question", as
   await inspect(page, "another-job");
 });
 
+browse("a job that replaces another is expected when its own first release is due", async (page) => {
+  await serve(page, job, report);
+  await page.route("**/api/jobs/earlier", (route) => route.fulfill({ json: { job: { ...job, question: '{"from":"warnings"}' } } }));
+  const json = listed(["earlier", "large", "large"].map((id, at) => ({ ...releases[at], job: id, standing: "open" })));
+  await page.route("**/api/jobs/large/releases?*", (route) => route.fulfill({ json }));
+  await page.route("**/api/time", (route) => route.fulfill({ json: { witnessed_time: 3600 * (START + 1) } }));
+  await page.goto(link);
+  await see(page, "Expect it in 12 hours");
+  assert.deepEqual((await page.locator("#at option").allInnerTexts()).map((it) => it.match(/\((.*)\)/)[1]), ["another job’s", "pending"]);
+});
+
 browse("a difference of counts that are only lower bounds says so", async (page) => {
   const row = (integer, value, atLeast) => ({
     labels: [{ integer }, { name: "ios" }],

@@ -225,7 +225,8 @@ async fn check_release(args: &Args, file: &Path, coverage: &[PathBuf], printer: 
         release::as_table(&report),
         build.short(),
     );
-    Ok(printer.conclude(Verdict::Passed, &text, json!({ "release": report, "build": build })))
+    let release = api::Presented::of(&job, report);
+    Ok(printer.conclude(Verdict::Passed, &text, json!({ "release": release, "build": build })))
 }
 
 /// Here it is the evidence that passes or fails, not the log.

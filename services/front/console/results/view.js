@@ -28,8 +28,8 @@ export async function load(series, current, query, fetched) {
   const { back, pages, shown } = onePage(begun(ofLength, summary, now).map((it) => (isByDay(job) ? asDay(it) : it)), query);
   const read = reader(series, logged, schedule, fetched);
   const withReport = async (release) => {
-    if (release.standing !== "released") return release;
     if (!isComparable(jobs.get(release.job), logged)) return { ...release, standing: "other_job" };
+    if (release.standing !== "released") return release;
     const { start, end } = release.slots;
     const report = await read(release);
     // It has no rows because nobody was asked, and not because too few answered.
@@ -102,12 +102,13 @@ function reader(series, logged, schedule, fetched) {
   };
 }
 
-/** Those that have begun, or else the first. A retired job's end with the last for which phones were asked. */
-function begun(releases, { state }, now) {
+/** Those that have begun, and at least the job's own first. A retired job's end with the last for which phones were asked. */
+function begun(releases, { id, state }, now) {
   const hoursBegun = ({ slots }) => Math.min(Math.floor(now / HOUR) + 1, slots.end) - slots.start;
   const last = releases.findLastIndex((it) => hoursBegun(it) > (state === "retired" ? it.hours_missed : 0));
   if (last < 0 && state === "retired") return [{ ...releases[0], standing: "not_collected" }];
-  return releases.slice(0, Math.max(1, last + 1));
+  const first = state === "retired" ? 0 : releases.findIndex(({ job }) => job === id);
+  return releases.slice(0, 1 + Math.max(0, first, last));
 }
 
 /** The page that has the chosen release, or else the one that is asked for. */

@@ -91,9 +91,7 @@ pub(super) async fn log(
     shared.catch_up().await?;
     if let Ok(report) = shared.describe(&job.id().to_string()) {
         if shared.groups.is_retired(&job) {
-            let detail =
-                "this very job was logged and retired, which is for good; give it another start or name";
-            return Err(Problem::new(StatusCode::CONFLICT, "retired", detail));
+            return Err(was_retired());
         }
         // A restore may have lost them, and an earlier release logged no count of respondents.
         store_lists(shared, lists).await?;
@@ -163,6 +161,11 @@ async fn append(shared: &Shared, job: &Arc<CheckedJob>, token: &str) -> Result<J
         tracing::warn!(id, name, token, "a job is not witnessed yet, and may still be logged");
         Err(obstacle)
     })
+}
+
+pub(super) fn was_retired() -> Problem {
+    let detail = "this very job was logged and retired, which is for good; give it another start or name";
+    Problem::new(StatusCode::CONFLICT, "retired", detail)
 }
 
 /// The job as it would be logged, and the lists that were moved out of it. Sizes are checked first.

@@ -115,6 +115,9 @@ fn prospect(
         Err(mistake) => return Ok(Prospect::Mistake(mistake)),
     };
     let (as_logged, _) = prepare(job.clone(), neighbours.trust())?;
+    if neighbours.retired.contains(&as_logged.id()) {
+        return Err(create::was_retired());
+    }
     let others: Vec<_> = neighbours.jobs.iter().map(|other| Job::clone(other)).collect();
     let plan =
         query::plan(&job, schema, &query.fleet).map_err(|why| Problem::bad_request("bad_fleet", why))?;
