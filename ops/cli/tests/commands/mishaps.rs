@@ -79,7 +79,7 @@ fn a_group_that_is_added_while_an_upgrade_waits_is_upgraded_too() {
     frozen().for_each(|node| node.resume());
     stage.finish(adding);
     stage.finish(upgrade);
-    let noon = Day(DAY.0 + 9).slots().start.plus(12).time();
+    let noon = Day(DAY.0 + 2).slots().start.plus(12).time();
     ClockPlan::starting_now(noon, 10.0).write(stage.site.path("clock.json")).unwrap();
     stage.wait_for("group list", &format!("0 serving 3 {new} 50"));
     stage.wait_for("group list", &format!("1 serving 3 {new} 7"));
@@ -1070,7 +1070,7 @@ impl Stage {
         command
     }
 
-    /// Drains a group whose machines never started, and lets the days pass for which other nodes have given it keys, and the week of verdicts.
+    /// Drains a group whose machines never started, and lets the days pass for which other nodes have given it keys.
     fn call_off(&self, group: u32) {
         self.site.ok(&format!("group drain {group}"));
         self.site.ok(&format!("machine lost aggregator-{group}-1 aggregator-{group}-2 aggregator-{group}-3"));
