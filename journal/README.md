@@ -6,6 +6,9 @@ A page's figures and file names are those of its time. [The documents](../README
 Where a later decision replaced part of a page, this index says so.
 
 ## What a phone does
+- [Keeping rows that did not count](keeping-rows-that-did-not-count.md)
+- [Integers beyond their range](integers-beyond-their-range.md)
+- [One stopped run upset Android's timetable for good](a-stopped-worker.md)
 - [A check-in is one GET and one POST](one-get-per-check-in.md)
 - [The phone's limits](phone-limits.md)
 - [What a phone stores, and in what order](phone-storage.md). Replaced in part (how a recorded event is written, and when it is erased): see [cheap-recording](cheap-recording.md), [carrying-forward](carrying-forward.md).
@@ -30,6 +33,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Packages](packages.md)
 
 ## Tokens
+- [A token for a new handset](a-token-for-a-new-handset.md)
 - [A token for a run of days](tokens-for-a-run-of-days.md). Replaced in part (the wait after a reinstall): see [the-recovery-secret](the-recovery-secret.md).
 - [The recovery secret](the-recovery-secret.md)
 - [Issuing tokens](issuing-tokens.md). Replaced in part (daily tokens and the register's file): see [tokens-for-a-run-of-days](tokens-for-a-run-of-days.md).
@@ -76,6 +80,8 @@ Where a later decision replaced part of a page, this index says so.
 - [The ledger reads blobs from its checkpoint](blobs-on-disk.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
 
 ## Replication, recovery and loss
+- [The bridge from Raft to nodes](the-bridge.md)
+- [Sealers accept lineage](sealers-accept-lineage.md)
 - [How a store keeps batches](the-store.md)
 - [Counting afterwards, from an agenda](counting-afterwards.md)
 - [Writing and sealing segments](segments.md)
@@ -97,6 +103,8 @@ Where a later decision replaced part of a page, this index says so.
 - [One rollback costs slots once](one-rollback-costs-slots-once.md)
 
 ## Jobs and their answers
+- [What the console implied](what-the-console-implied.md)
+- [One line for each release, and denominators in names](one-line-and-named-denominators.md)
 - [Jobs in SQL](jobs-in-sql.md)
 - [SQL that analysts type by habit](sql-by-habit.md)
 - [Nobody asks for a release](releases-follow-a-schedule.md)
@@ -113,6 +121,7 @@ Where a later decision replaced part of a page, this index says so.
 - [The console](console.md)
 
 ## The cost of a check-in
+- [Where the time goes at 30,000 check-ins a second](where-the-time-goes.md)
 - [Benchmarking the default deployment](benchmarking-the-default.md), and [the headline of version 0.1](the-headline-of-version-0-1.md)
 - [An honest benchmark](an-honest-benchmark.md)
 - [What a phone's connection costs the relay](a-phones-connection.md)
@@ -147,7 +156,13 @@ Where a later decision replaced part of a page, this index says so.
 - [A newcomer's first hour](a-newcomers-first-hour.md)
 
 ## Testing
-- [One pool of tests, and stages side by side](fast-ci.md)
+- [What a seed's run depends on](what-a-seed-depends-on.md)
+- [Three lanes of tests](three-lanes.md)
+- [What the attacks and accidents found on nodes](the-fault-tests-on-nodes.md)
+- [Simulating nodes](simulating-nodes.md)
+- [Judging nodes](judging-nodes.md)
+- [FL16: witnessed time stood still after a jump of a test's clock](bug-fl16-a-jump-between-two-readings.md)
+- [One pool of tests, and stages side by side](fast-ci.md). Replaced in part (the one pool): see [three-lanes](three-lanes.md).
 - [A quick build for the demo and daily work](quick-builds.md)
 - [Testing upgrades](testing-upgrades.md)
 - [Judging a run from outside](history-checker.md)
