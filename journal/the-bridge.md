@@ -43,3 +43,8 @@ If one upgrade's triples were never started, the next waited for ever for them t
 We chose that over kills at ever later moments, which cover more, since a test that must pass every time should meet the same case every time.
 
 The old SDKs are stored, in 1.9 MB, since building three of them took over four minutes.
+
+Each test took about 350 s on four cores of a busy machine. Half of that is the hour of grace on each of its ten days, which took 18 s at 240 times real speed. At 60 times, a test took 410 s.
+
+Under load, `259f7c71`'s own fleet and judge saw all 9,660 uploads counted once, by a Raft group and then by nodes.
+A first run of that failed its check for two builds, since we had started it from a debug aggregator that had the same bytes as the new one.
