@@ -3,6 +3,8 @@
 use std::{fs, thread, time::Duration};
 
 use deployment::{Binaries, Cluster, Deployment, Loopback, Process, Service};
+use ledger_client::unverified;
+use protocol::Catalog;
 use transport::{Bytes, Client, Method};
 
 use crate::{
@@ -40,7 +42,7 @@ async fn a_rolling_restart_with_tokens_lets_none_be_spent_or_fetched_twice() {
     }
 }
 
-/// Demands that no check-in is refused, and that `drains` servers leave nothing unanswered. Also returns all their logs.
+/// Demands that no check-in is refused, no hour is marked as unverified, and `drains` servers leave nothing unanswered. Also returns all their logs.
 pub async fn roll(options: &str, attacks: &str, drains: usize) -> (Run, String) {
     let phases = format!("days = 0.25\ndrain_s = 10\nphase = [{{ duration_s = 30, rate = 60 }}]\n{attacks}");
     let folder = folder_with(&format!("{}\n{phases}", SMALL.replace("phones = 2000", "phones = 2400")));
@@ -71,6 +73,10 @@ pub async fn roll(options: &str, attacks: &str, drains: usize) -> (Run, String) 
 
     let run = fleet.join().unwrap();
     assert_eq!(run.count("/acknowledged"), run.count("/offered"));
+    let (ledger, trust) = (cluster.deployment().ledger().unwrap(), cluster.deployment().trust().unwrap());
+    let mut log = Catalog::new(trust.clone().into());
+    log.advance(ledger.follow(log.position().clone(), &trust.ledger).await.unwrap().0);
+    assert!(log.keys().next().is_some() && log.keys().all(|key| !unverified::is_any_of(&log, key.slots)));
     let logs: String =
         cluster.processes().iter().map(|it| fs::read_to_string(it.log_path()).unwrap()).collect();
     assert_eq!(logs.matches("message=\"drained\" unanswered=\"0\"").count(), drains);

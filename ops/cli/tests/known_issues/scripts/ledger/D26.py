@@ -1,6 +1,6 @@
 """On nodes, one token pays for two different uploads of a day. Both are told `saved`, and only one counts.
 
-control: the same on the default core, which refuses the second.
+control: the same on Raft, which refuses the second.
 """
 
 from core import Core
