@@ -346,10 +346,7 @@ paths:
       operationId: exportReleases
       summary: A job's releases of one length, as one table
       description: |
-        The columns are `job_id`, `subtotal`, `release_start`, `release_end`, `hours_missed` and `caveats`; each dimension;
-        then `uploads` and each
-        counter, then each measure, all followed by their `_low` and `_high`; then `can_answer`, and `_at_least` for each
-        selected count; then `check_ins`, `denominator` and `base`, and each selected count `_per_1000`.
+        `docs/api.md` lists the columns, which depend on the job alone.
         Withheld cohorts and releases that are not out have no rows. A job that groups by `event_date` has rows for whole days.
         A name's table has the columns of all its jobs, and a row is empty in those that its own job lacks.
       parameters:
@@ -365,6 +362,7 @@ paths:
           in: query
           description: Only those that start before this slot
           schema: { $ref: "#/components/schemas/Slot" }
+        - { name: by, in: query, description: "The dimensions to keep, with commas between. Each release is added up over the others", schema: { type: string } }
       responses:
         "200":
           description: The table
@@ -748,11 +746,19 @@ components:
       type: object
       required: [job, slots, hours_missed, coverage, caveats, can_answer, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
       properties:
+        headline: { type: string, description: "One line: who answered, and the largest caveat with its size" }
+        limits:
+          type: array
+          description: The ranges of the columns that the job adds up. A value beyond one is taken as its nearer end
+          items:
+            type: object
+            required: [column, from, to, explanation]
+            properties: { column: { type: string }, from: { type: integer }, to: { type: integer }, explanation: { type: string } }
         explanations: { type: array, items: { type: string }, description: "What each of the caveats means, for people" }
         differences:
           description: >-
             With `compare`, each row of the second value less its like of the first: `labels` in the other dimensions, and
-            intervals in `estimates`, `measures` and `per_1000`. If either row lacks withheld cohorts, `shared` has the mean
+            intervals in `estimates`, `measures`, `rates` and `per_1000`. If either row lacks withheld cohorts, `shared` has the mean
             difference in `measures` over the `cohorts` that both have.
           type: array
           items: { type: object, required: [labels, estimates, measures, per_1000, lacks] }
@@ -769,6 +775,9 @@ components:
             phone_days: { $ref: "#/components/schemas/Measured", description: The time that the uploads of phones that can answer cover }
             denominator: { enum: [check_ins, phone_days], description: What each row's `base` counts }
             has_schema: { $ref: "#/components/schemas/Measured", description: The share of those phones whose app has the job's schema }
+            check_ins_unmeasured: { $ref: "#/components/schemas/U64", description: Those of the hours whose share that answered was not measured }
+            hours_unverified: { $ref: "#/components/schemas/U32", description: Those that have the caveat `unverified` }
+            extra_hours: { type: number, description: "After an outage, by how many hours each upload holds more time than usual. Otherwise 0" }
         caveats:
           type: array
           description: What else the numbers may lack. See `docs/api.md`. A change of the schema can add to these
@@ -776,12 +785,14 @@ components:
             type: object
             required: [kind]
             properties:
-              kind: { enum: [bounded, partial_uploads, older_sdks, silent_phones, domains_off, wiped_meters, coverage_pending, after_outage, unverified, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, outgrown, unlisted] }
+              kind: { enum: [bounded, partial_uploads, partial, unmeasured, older_sdks, domains_off, wiped_meters, coverage_pending, after_outage, unverified, withheld_cohorts, missing_releases, may_hold_back, shared_limit, older_apps, may_be_outgrown, may_be_miscompiled, late_actions, inflated_uploads, outgrown, unlisted] }
               column: { type: string, description: The column that is outgrown or the dimension that lacks values }
               from: { type: integer, description: Its least value when the job was made }
               to: { type: integer, description: Its greatest value then }
               standing: { type: string, description: Why the missing releases are not out }
               hours: { type: integer, description: That they cover }
+        answered: { $ref: "#/components/schemas/Measured", description: "The share of its check-ins that answered, from 0 to 1. Its numbers are about those phones" }
+        per: { enum: [region_phone_days, fleet_phone_days, check_ins], description: What each row's `divisor` counts }
         can_answer:
           type: [object, "null"]
           description: The share of phones whose SDK can answer the job, with a 95% interval. Null if it is unknown
@@ -868,6 +879,16 @@ components:
                 low: { $ref: "#/components/schemas/I64" }
                 high: { $ref: "#/components/schemas/I64" }
                 at_least: { type: boolean, description: Whether the count is only a lower bound }
+          partial: { type: boolean, description: "True if the phones that did not answer would add much to the row, beside its noise. Otherwise absent" }
+          phone_days: { $ref: "#/components/schemas/Measured", description: "Those of the row's own region. Absent if it has none, or they are not measured" }
+          divisor: { $ref: "#/components/schemas/Measured", description: How many of the release's `per` the row is from }
+          rates:
+            type: array
+            description: Each selected count for 1,000 of its divisor. Empty if it has no divisor
+            items:
+              type: object
+              required: [value, low, high, at_least]
+              properties: { value: { type: number }, low: { type: number }, high: { type: number }, at_least: { type: boolean } }
           base: { $ref: "#/components/schemas/Measured", description: The phone-days of its region or of the fleet; or the check-ins }
           per_1000:
             type: array
@@ -939,8 +960,10 @@ components:
       properties:
         planned:
           type: object
-          required: [job, plan, sections]
+          required: [job, plan, sections, share_free, is_logged]
           properties:
+            share_free: { type: number, description: "Of what a phone allows all jobs together, once this job and those that measure it are logged" }
+            is_logged: { type: boolean, description: Whether this very job is logged already }
             job: { $ref: "#/components/schemas/Job" }
             plan: { $ref: "#/components/schemas/Plan" }
             sections:
@@ -972,6 +995,11 @@ components:
         share_within_bounds: { type: number, description: Of the counter that loses most to the bounds }
         most_cut: { type: [string, "null"], description: That counter }
         is_sampled: { type: boolean, description: "Whether phones draw their cohort, which those with version 0.1 of the SDK cannot" }
+        misses_late_actions: { type: boolean, description: Whether its results have the caveat late_actions }
+        limits:
+          type: object
+          description: The least and the greatest value of each column that it sums, averages, ranks or puts through a function
+          additionalProperties: { type: array, items: { type: integer } }
         releases:
           type: array
           items:
@@ -1071,6 +1099,7 @@ components:
           type: array
           items: { allOf: [{ $ref: "#/components/schemas/Model" }, { $ref: "#/components/schemas/Offered" }] }
         jobs: { type: array, items: { $ref: "#/components/schemas/JobReport" } }
+        share_free: { type: number, description: "Of what a phone allows all jobs together, in the fullest hour that is still to come" }
         readers:
           description: Every build that any logged key names as a reader, whether or not an offer names the key
           type: array

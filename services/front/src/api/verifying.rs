@@ -24,8 +24,9 @@ use tlog::Ed25519;
 use tokio::sync::MutexGuard;
 
 use super::{
-    Client, Error, Export, JobReport, JobSummary, Logged, PresentedSummary, Query, ReleaseReport,
-    ReleaseStanding, ReleaseSummary, Selection, Table, VerifiedLog, label, move_long_lists_out,
+    Client, Error, Export, ExportQuery, JobReport, JobSummary, Logged, PresentedSummary, Query,
+    ReleaseReport, ReleaseStanding, ReleaseSummary, Selection, Table, VerifiedLog, label,
+    move_long_lists_out,
 };
 use crate::engineers::held_back;
 
@@ -178,11 +179,12 @@ impl VerifyingClient {
     pub async fn export(
         &self,
         series: &str,
-        selection: Selection,
+        query: ExportQuery,
     ) -> Result<(Table, Vec<ReleaseSummary>), Error> {
+        let selection = query.selection;
         let Selected { jobs, releases, not_out } = self.select(series, selection).await?;
-        let mut export =
-            Export::new(jobs.iter().map(|it| &it.job).filter(|it| selection.suits(it)), selection);
+        let suited = jobs.iter().map(|it| &it.job).filter(|it| selection.suits(it));
+        let mut export = Export::new(suited, query).map_err(Error::Refused)?;
         let unfit = || refused("it does not fit its job");
         let mut fetched = self.fetch(&jobs, &releases);
         while let Some((job, report)) = fetched.try_next().await? {
@@ -338,15 +340,14 @@ impl JobReport {
     }
 
     /// This answer to creating `query`, verified, if its job is what that SQL compiles to under `schema`. The front
-    /// chooses only what the SQL leaves open: the start, the owner, and which term this one renews.
+    /// chooses only what the SQL leaves open: the start, the owner, which term this one renews, and which earlier schemas will do.
     pub fn verified_against(self, query: &Query, schema: &Schema, trust: &Trust) -> Result<Self, Error> {
         let report = self.verified(&query.name, trust)?;
-        let own = query::compile(&query.name, &query.sql, schema, report.job.slots.start).map(|mut job| {
-            job.notes = Notes::of(&job).logged_as(Notes::of(&report.job)).text();
-            move_long_lists_out(&mut job);
-            job
-        });
-        if own.is_ok_and(|own| own == report.job) {
+        let is_it = |mut own: Job| {
+            move_long_lists_out(&mut own);
+            own == report.job
+        };
+        if query::recompile(&report.job, &query.sql, schema).any(is_it) {
             return Ok(report);
         }
         Err(Error::Garbled(format!(
