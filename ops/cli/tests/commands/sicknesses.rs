@@ -305,6 +305,17 @@ fn dl5_a_lone_keeper_is_named_if_its_line_is_slow_or_its_disk_hangs() {
     until_status_blames(site, &["keeper-1: it cannot write its votes"]);
 }
 
+#[test]
+fn a_keeper_whose_writes_fail_is_not_ready() {
+    let ward = Ward::open(Core::Segments, false);
+    ward.infect(ward.patient(Role::Keeper), FailingDisk);
+    eventually(|| {
+        ward.stage.check_in();
+        if ward.stage.is_ready("keeper-1") { Err("it is ready".into()) } else { Ok(()) }
+    });
+    until_status_blames(&ward.stage.site, &["keeper-1: it cannot write its votes"]);
+}
+
 macro_rules! table {
     ($($test:ident: $core:ident, $role:ident;)*) => {$(
         #[test]
