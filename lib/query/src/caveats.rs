@@ -218,8 +218,8 @@ impl Caveat {
                                      so its arithmetic and clauses on uploads are not about all phones. Replace the job."
                 .into(),
             Self::Partial => "Partial: some phones checked in and did not answer, as old apps and new installations do. The \
-                              numbers are of the phones that answered. A count's upper end allows for the others, if they \
-                              are like the rest and spread like them."
+                              numbers are of the phones that answered. Unless a count is a lower bound, its upper end \
+                              allows for the others, if they are like the rest and spread like them."
                 .into(),
             Self::Unmeasured => "Unmeasured: nothing measured how many check-ins of some of these hours answered, as in a \
                                  quiet hour. They go by the last day's share, if there is one."

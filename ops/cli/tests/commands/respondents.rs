@@ -204,6 +204,19 @@ async fn a_job_with_bounds_that_reads_a_newer_column_says_how_many_sdks_can_answ
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_job_with_bounds_states_its_share_and_its_regions_phone_days_and_keeps_its_intervals() {
+    let stage = start().await;
+    let what = "region, COUNT(*) AS n FROM warnings GROUP BY 1";
+    let job = create(&stage, "n", "days = 1, max_groups_contributed = 1", what).await;
+    check_in(&stage, 12, job, &[App::Own, App::Silent]).await;
+    settle(&stage, START.plus(24), &["n"]).await;
+    let report = read(&stage, "get n");
+    let (row, count) = (&report.rows[0], report.rows[0].estimates[1]);
+    assert_eq!((report.answered.unwrap().value, row.phone_days.unwrap().value), (0.5, 1.5));
+    assert_eq!((count.low, count.high, count.at_least, row.rates[0].interval.high), (3, 3, true, 500.0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_front_logs_a_count_of_respondents_for_each_job_that_no_other_will_do_for() {
     let stage = Stage::start(Options::default()).await;
     let jobs = [

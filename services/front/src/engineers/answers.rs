@@ -32,6 +32,8 @@ pub struct Answers {
     with_days: f64,
     /// So many are not, and may have answered all the same.
     beside_days: f64,
+    /// Whether no interval allows for the rest.
+    is_only_stated: bool,
 }
 
 impl Answers {
@@ -57,6 +59,7 @@ impl Answers {
             sum.unknown = sum.unknown.saturating_add(part.unknown);
             sum.with_days += part.with_days;
             sum.beside_days += part.beside_days;
+            sum.is_only_stated |= part.is_only_stated;
             let new = Vec::from_iter(part.doubts.iter().filter(|it| !sum.doubts.contains(it)).cloned());
             sum.doubts.extend(new);
         }
@@ -107,6 +110,11 @@ impl Answers {
         Self { with_days: check_ins, beside_days: if is_filtered { others } else { 0.0 }, ..self }
     }
 
+    /// For a job whose counts are lower bounds anyway. Its share is unknown unless all of its own hours are measured.
+    pub(super) fn only_stated(self) -> Self {
+        Self { is_only_stated: true, ..self }
+    }
+
     /// For a job that counts each check-in that answers once. Its release has so many `uploads`, and the cohorts that it
     /// withheld have up to `withheld` more. `None` if it has one cohort for all.
     pub(super) fn with_own(self, uploads: Total, withheld: Option<f64>) -> Self {
@@ -116,6 +124,7 @@ impl Answers {
         let may_be_withheld =
             withheld.is_some_and(|it| it > 0.0 && count.low < assumed && assumed <= count.high + it);
         match self.unmeasured {
+            _ if self.is_only_stated => self,
             0 => self.narrowed_by(own),
             _ if may_be_withheld => self,
             _ => own,
@@ -126,18 +135,23 @@ impl Answers {
         self.check_ins
     }
 
+    /// Whether it decides a result's caveats about who answered.
+    pub(super) fn is_in_use(&self) -> bool {
+        self.check_ins > 0 && !(self.is_only_stated && self.unmeasured > 0)
+    }
+
     pub(super) fn unmeasured(&self) -> u64 {
         self.unmeasured
     }
 
     /// The share that answered, if anything is known of it.
     pub(super) fn share(&self) -> Option<Interval> {
-        self.assumed().filter(|_| self.unknown < self.check_ins)
+        self.assumed().filter(|_| self.unknown < self.check_ins && self.is_in_use())
     }
 
-    /// The least that it can be.
+    /// The least share that intervals allow for.
     pub(super) fn least_share(&self) -> f64 {
-        self.assumed().map_or(1.0, |it| it.low)
+        self.assumed().filter(|_| !self.is_only_stated).map_or(1.0, |it| it.low)
     }
 
     /// The least share that answered, of the check-ins that are counted in the phone-days.

@@ -37,7 +37,7 @@ pub struct Context {
 #[derive(Default)]
 pub struct Logged {
     pub(super) context: Context,
-    /// `None` if its share is not measured.
+    /// `None` if its job is one of those that measure.
     pub(super) asked: Option<Asked>,
     /// One for each day that the release touches.
     pub(super) parts: Vec<Part>,
@@ -77,7 +77,7 @@ impl Logged {
             ..Coverage::default()
         };
         let context = Context { hours_missed: missed.len() as u32, caveats, can_answer: None, coverage };
-        if !coverage::needs_newer_sdk(job) && !Caveat::can_be_whole(job) {
+        if coverage::is_measuring(job) {
             return Self { context, ..Self::default() };
         }
         let (asked, sources) = (Asked::by(catalog, job, schema), Sources::of_coverage(catalog, slots));
@@ -128,6 +128,12 @@ impl Logged {
         }
         let coverage = &mut context.coverage;
         (coverage.answers, coverage.censuses) = (Answers::sum(&answers), censuses.unwrap_or_default());
+
+        // Its counts are lower bounds whoever answered, so it waits for nothing, and states its share once that is known.
+        if !coverage::needs_newer_sdk(job) && !Caveat::can_be_whole(job) {
+            coverage.answers = std::mem::take(&mut coverage.answers).only_stated();
+            return context;
+        }
 
         let census = |part: &Part| part.census().and_then(|it| Some((it.census(releases)?, it.uploads)));
         context.can_answer = least(parts.iter().map(|it| census(it).and_then(|it| it.0.share(it.1))));

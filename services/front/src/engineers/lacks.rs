@@ -85,7 +85,7 @@ impl ReleaseReport {
     /// Says who answered, by its coverage.
     pub(super) fn set_answered(&mut self) {
         let answers = &self.coverage.answers;
-        if answers.check_ins() > 0 {
+        if answers.is_in_use() {
             self.caveats.retain(|it| !says_who_answered(it));
             self.caveats.extend(answers.caveats(self.caveats.contains(&Caveat::CoveragePending)));
         }
