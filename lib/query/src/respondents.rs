@@ -45,7 +45,7 @@ pub struct BySchema(BTreeMap<i64, Total>);
 pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
     let (notes, hours) = (Notes::of(measured), period(measured));
     let size =
-        notes.schema_size.filter(|_| measured.budget.is_some() && !coverage::is_measuring(measured))?;
+        notes.needed_schema().filter(|_| measured.budget.is_some() && !coverage::is_measuring(measured))?;
     if !(Caveat::depends_on_apps(measured) || hours < 24 || is_long(measured))
         || !schema.fills_in(SCHEMA_SIZE)
     {
@@ -97,7 +97,7 @@ pub fn serves(job: &Job, measured: &Job) -> bool {
     lasts
         && job.k <= THRESHOLD
         && job.releases.iter().all(|it| it.length == period(measured))
-        && tells_apart(job, notes.schema_size)
+        && tells_apart(job, notes.needed_schema())
 }
 
 /// Whether `job` counts them at all, and if a `size` is given, whether it tells that schema from all others.
@@ -116,7 +116,7 @@ impl Demands {
 
     /// Those of an engineer's `job`. `schema` is the newest that is known, which is enough for a job that names none.
     pub fn of(job: &Job, schema: Option<&Schema>) -> Self {
-        let needed = Notes::of(job).schema_size.or(schema.map(Schema::size)).unwrap_or(i64::MAX);
+        let needed = Notes::of(job).needed_schema().or(schema.map(Schema::size)).unwrap_or(i64::MAX);
         Self {
             newer_sdk: coverage::needs_newer_sdk(job),
             schema: if Caveat::depends_on_apps(job) { needed } else { 0 },
