@@ -4,8 +4,8 @@ use query::Interval;
 
 use super::*;
 
-/// Of each kind. If 95% of their claims hold, under 93.7% do with a chance of less than one in a million.
-const FLEETS: u32 = 7000;
+/// Of each kind. If each of 7,000 claims holds 95 times in 100, under 93.7% do with a chance of less than one in a million.
+const FLEETS: u32 = 10_000;
 const BAR: f64 = 0.937;
 
 /// Adds to each of a fleet's `crowds` so many in 1,000 more phones, which are `changed`.
@@ -45,6 +45,10 @@ fn share_marked(jobs: &Jobs, changed: impl Fn(&[Crowd], u64) -> Vec<Crowd>) -> f
         for (row, ((count, of_all), (_, of_answering))) in report.rows.iter().zip(truths) {
             claim("counts", count.interval(), if row.partial { of_answering } else { of_all } as f64);
             let truth = 1000.0 * of_answering as f64 / phones(&answering, row.labels.first());
+            // Even a partial row reaches the whole count, if the absent are like the rest.
+            if (1000.0 * of_all as f64 / phones(&fleet, row.labels.first()) / truth - 1.0).abs() < 0.01 {
+                claim("whole counts", count.interval(), of_all as f64);
+            }
             row.rates.iter().for_each(|rate| claim("rates", rate.interval, truth));
             assert!(!row.lacks.contains(&Lack::Phones) && row.phone_days.is_some() == (seed % 2 == 1));
             let is_explained = |it: &Caveat| matches!(it, Caveat::Partial | Caveat::Unmeasured);
@@ -56,7 +60,7 @@ fn share_marked(jobs: &Jobs, changed: impl Fn(&[Crowd], u64) -> Vec<Crowd>) -> f
         println!("{kind}: {:.4} of {} hold", share(found), found.len());
     }
     println!("{:.4} of rows are marked", share(&marked));
-    assert!(claims.len() == 3 && claims.values().all(|it| it.len() >= FLEETS as usize && share(it) >= BAR));
+    assert!(claims.len() == 4 && claims.values().all(|it| it.len() >= 7000 && share(it) >= BAR));
     share(&marked)
 }
 
@@ -74,10 +78,16 @@ fn new_and_wiped_phones_mark_nothing() {
     assert_eq!(marked, 0.0);
 }
 
+/// The job was made during one rollout, and another follows it.
 #[test]
 fn the_rollout_of_a_column_that_the_job_does_not_read_marks_nothing() {
-    let rollout = |fleet: &[Crowd], in_1000| with_some(fleet, in_1000, |it| Crowd { newer_by: 3, ..it });
-    assert_eq!(share_marked(&Jobs::grouped_by("region"), rollout), 0.0);
+    let Jobs([job, coverage, respondents]) = Jobs::grouped_by("region");
+    let notes = Notes { least_schema: Notes::of(&job).schema_size.map(|it| it - 3), ..Notes::of(&job) };
+    let job = protocol::Job { notes: notes.text(), ..protocol::Job::clone(&job) }.check_for(false).unwrap();
+    let rollout = |fleet: &[Crowd], in_1000| {
+        with_some(fleet, in_1000, |it| Crowd { newer_by: [-3, 3][in_1000 as usize % 2], ..it })
+    };
+    assert_eq!(share_marked(&Jobs([job, coverage, respondents]), rollout), 0.0);
 }
 
 #[test]
