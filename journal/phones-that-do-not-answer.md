@@ -1,5 +1,7 @@
 # Phones that do not answer
 
+[The share that answered](the-share-that-answered.md) has replaced this page's rule, whose code is in `259f7c71`.
+
 ## The problem
 Some phones check in and skip a job: their SDK or their schema is too old, or they were installed that day. `coverage` counts them, and nothing shows where they belong. Two fixes had guessed that, from the fleet's and the region's shares of warned phones. Each guess failed on the next fleet: [AN22](bug-an22-old-phones-in-one-cohort.md), [PH50](bug-ph50-old-phones-behind-a-where.md) and [PH54](bug-ph54-a-later-schema-takes-a-mark-off.md).
 

@@ -159,25 +159,30 @@ impl Reading<'_> {
         answers.doubting(doubts)
     }
 
-    /// The releases that have the phone-days of all of `part`, and whether they leave out older schemas. Those of a roll of
-    /// the job's own phones are preferred, unless it counts `by_day`, which only coverage does.
+    /// The releases that have the phone-days of all of `part`, and whether they leave out older schemas. They are of coverage, or of
+    /// a roll of the job's own phones. Only coverage serves a job that counts `by_day`.
     pub fn phone_days(&self, part: &Part, by_day: bool) -> Option<(Vec<Arc<Census>>, bool)> {
-        let Period { check_ins, census, rolls, slots } = &part.own;
+        let Period { check_ins, census, rolls, .. } = &part.own;
         let read = |sources: &[Source]| {
             let each =
                 sources.iter().map(|it| it.census(self.releases).filter(|it| it.phone_days(None).is_some()));
             each.map(|it| it.map(Arc::new)).collect::<Option<Vec<_>>>().filter(|it| !it.is_empty())
         };
-        let Demands { schema, domains, .. } = self.asked.demands;
         let is_own = |it: &Source| {
             self.asked.is_met_by(&it.job) && (coverage::is_by_region(&it.job) || !self.asked.is_by_region)
         };
-        // Coverage has less noise, so it serves wherever it has the same phones.
-        let differs = census.is_none() || schema > 0 || domains || self.asked.since(*slots).is_some();
-        let is_better =
-            differs && !by_day && rolls.check_ins() == *check_ins && rolls.charged.iter().all(is_own);
-        let of_roll = read(&rolls.charged).filter(|_| is_better).map(|it| (it, schema > 0));
-        of_roll.or_else(|| Some((read(census.as_slice())?, false)))
+        let is_whole = !by_day && rolls.check_ins() == *check_ins && rolls.charged.iter().all(is_own);
+        let of_coverage = read(census.as_slice());
+        // Coverage has less noise, so it serves unless it has more phones too many than the roll's noise comes to.
+        let is_better = |roll: &Vec<Arc<Census>>| {
+            let phones = |all: &[Arc<Census>]| all.iter().map(|it| it.uploads().value).sum::<f64>();
+            let noise = Total::sum(roll.iter().filter_map(|it| it.phone_days(None))).variance.sqrt();
+            of_coverage.as_ref().is_none_or(|it| phones(it) - phones(roll) > noise)
+        };
+        match read(&rolls.charged).filter(|it| is_whole && is_better(it)) {
+            Some(roll) => Some((roll, self.asked.demands.schema > 0)),
+            None => Some((of_coverage?, false)),
+        }
     }
 
     /// The share of the check-ins of `part` whose app has a schema from the one that is needed to this `size`.
