@@ -92,7 +92,7 @@ impl Shared {
                 };
                 report(&release, &domains, &blob, context.clone(), choose).ok()
             });
-            let samples = result.map(|(report, dropped)| Samples::of(&release.job.name, &report, dropped));
+            let samples = result.map(|(report, dropped)| Samples::of(&release.job, &report, dropped));
             Ok(samples.map(|samples| (id, (context, samples.into()))))
         };
         compute(render).await
@@ -151,7 +151,7 @@ mod tests {
             crate::api::label_rows(&job, &domains, &release, &shown, Hash::default(), context)
         })
         .unwrap();
-        Samples::page(&[Box::new(Samples::of("a", &report, dropped))])
+        Samples::page(&[Box::new(Samples::of(&job, &report, dropped))])
     }
 
     #[test]
@@ -183,7 +183,10 @@ mod tests {
     fn a_row_that_is_beyond_bounds_has_that_caveat() {
         let what = "platform, COUNT(*) AS n FROM warnings GROUP BY 1";
         let page = page(what, 2, |at| vec![100_000, 150_000, 140_000, 2000 * at]);
-        let marked: Vec<_> = page.lines().filter(|it| it.contains("beyond_bounds")).collect();
+        let marked: Vec<_> = page
+            .lines()
+            .filter(|it| it.starts_with("tally_result_caveat{") && it.contains("beyond_bounds"))
+            .collect();
         assert_eq!(
             marked,
             [r#"tally_result_caveat{name="a",hours="24",platform="ios",caveat="beyond_bounds"} 1"#]
