@@ -4,17 +4,26 @@ use std::sync::Arc;
 
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use protocol::Hash;
-use transport::{Health, Metrics};
+use transport::{Health, Metrics, Party};
 
 use crate::{Node, counter::awaits_a_seal};
 
 impl Node {
-    /// What keeps it from giving receipts, in words that follow "it waits for".
+    /// What keeps it from giving receipts, in words that follow "it waits for". Keepers come early, since the ledger needs them too.
     fn lacks_for_receipts(&self) -> Option<String> {
         self.lacks_membership()
+            .or_else(|| self.lacks_a_token())
+            .or_else(|| self.writing.awaited_keepers())
             .or_else(|| self.keys.lacks())
             .or_else(|| self.copies.lacks())
             .or_else(|| self.writing.lacks())
+    }
+
+    /// Its peers' refusals would send the operator to his own folder, which is not at fault.
+    fn lacks_a_token(&self) -> Option<String> {
+        let is_revoked =
+            self.config.callers.revoked().contains(self.config.token.shown_to(Party::Aggregator).reveal());
+        is_revoked.then(|| "a new token, since its own was rotated away: run `tally machine update` there, and restart it".into())
     }
 
     /// What keeps it from being ready, in the same words. Its triple can spare no other machine until then.
@@ -57,7 +66,7 @@ impl Health for Node {
         metrics.log(position.size(), position.time());
         self.keys.chip.measure(metrics);
         let (is_serving, awaits_keepers) =
-            (self.lacks_for_receipts().is_none(), self.writing.awaits_keepers());
+            (self.lacks_for_receipts().is_none(), self.writing.awaited_keepers().is_some());
         metrics.gauge(
             "serving",
             "1 while it can give receipts, or its triple is drained.",
@@ -97,6 +106,7 @@ pub(crate) async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "uploads_lately": node.intake.uploads_lately(),
         "lacks": node.lacks(),
         "gives_receipts": node.lacks_for_receipts().is_none(),
+        "is_closed": node.writing.is_closed(),
         "problems": node.problems(),
         "uncountable": node.counter.uncountable(),
     });
