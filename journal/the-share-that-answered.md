@@ -55,7 +55,7 @@ The three fleets above, on nodes, with real uploads:
 
 ## Two smaller changes
 - **Dropped days.** A phone sends a job by `event_date` no day that is over a week old, but does report its hours. So `coverage` has more phone-days by its hours than by its day counters. Where a day's seven releases surely show that gap, it raises the day's upper end. With a tenth of 10 million phones coming every ten days, the count is 3% short, and its interval now reaches the truth.
-- **A lost hour** has no count of uploads in the log, and passed for an outage, so the next day had the caveat `after_outage`. It now counts with the median of that hour in the week before.
+- **A lost hour** has no count of uploads in the log, and passed for an outage, so the next day had the caveat `after_outage`. It now counts with the median of that hour in the week before. The first fix passed on Raft and failed on nodes, which log a wiped key's losses one slot at a time while later days are released. So the open slots after a lost one count as lost too.
 
 ## What is given up
 **No share can see absent phones that are all in one row.** If a third of one small region skips a job, the fleet's share hardly moves, and that region's count is a third short with no mark. A model of the design found 4% of that region's intervals to hold the whole count. The earlier rule did mark it, as it marked everything.

@@ -252,11 +252,14 @@ fn extra_hours(catalog: &Catalog, slots: Slots) -> f64 {
     if mean.abs() > backlog::NOTABLE_HOURS { mean } else { 0.0 }
 }
 
-/// Those of `slots` that some group has lost.
+/// Those of `slots` that some group has lost. Nodes log a key's losses one slot at a time, and may release later days meanwhile,
+/// so the open slots of a key that has lost one count too.
 fn lost_slots(catalog: &Catalog, slots: Slots) -> BTreeSet<Slot> {
-    let keys = catalog.keys().filter(|key| key.slots.overlaps(slots));
-    let all = keys.flat_map(|key| key.slots.within(slots).iter().map(move |slot| (key, slot)));
-    all.filter(|(key, slot)| catalog.closing(&key.public, *slot) == Some(Closing::Lost))
-        .map(|it| it.1)
-        .collect()
+    let mut lost = BTreeSet::new();
+    for key in catalog.keys().filter(|key| key.slots.overlaps(slots)) {
+        let closing = |slot: &Slot| catalog.closing(&key.public, *slot);
+        let since = key.slots.iter().skip_while(|it| closing(it) != Some(Closing::Lost));
+        lost.extend(since.filter(|it| matches!(closing(it), Some(Closing::Lost) | None)));
+    }
+    lost
 }
