@@ -40,10 +40,18 @@ A job with bounds of its own has lower bounds anyway. It states its share once i
 ## Results
 `sums::tests::shares` draws 10,000 fleets of each kind, from 100,000 to 40 million phones, and runs the phones' counting, the aggregators' noise and the front's report on them. The bar is 93.7%.
 
-RESULTS
+| Fleet | Counts | Of the whole fleet | Rates | Shares | Results marked |
+|---|---|---|---|---|---|
+| Healthy | 96.7% | 96.7% | 96.7% | 99.95% | None |
+| 0.3% new and 0.3% wiped | 98.3% | 98.3% | 96.7% | 96.7% | None |
+| A rollout of a column that the job does not read | 96.7% | 96.7% | 96.6% | 99.97% | None |
+| One that it reads, which 5% to 60% lack | 96.7% | 99.97% | 99.97% | 96.2% | All |
+| 5% on an old SDK, up to thrice as busy | 97.0% | 99.7% | 96.7% | 96.7% | 93% |
+
+Each row has about 27,500 counts, 13,800 rates and 10,000 shares, and the rows share their seeds. Without the rise of the upper ends, the last two fail. These fleets are measured by `coverage` and a count by schema, and not by rolls.
 
 An unmarked count is judged by the whole fleet's events, and a partial one by those of the phones that answered. It is judged by the whole fleet's as well where the absent are like the rest.
-Counts hold 96.6% of the time in the healthy fleet, so the share adds next to nothing to a large fleet's intervals. In a fleet of 3,000 its noise raises upper ends by a tenth, where they had said "at least".
+The share's own noise is about 150 phones. That raises upper ends by 0.3% in a fleet of 100,000. In one of 3,000 it raises them by a tenth, where they had said "at least".
 
 The three fleets above, on nodes, with real uploads:
 
