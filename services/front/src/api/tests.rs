@@ -126,8 +126,7 @@ fn a_rate_is_named_by_its_job_alone_and_is_empty_where_the_old_one_falls_back() 
     ] {
         let job = job(what);
         let names = heading(&[&job], by);
-        let rates =
-            names.iter().filter(|it| it.ends_with("_phone_days_low") || it.ends_with("_check_ins_low"));
+        let rates = names.iter().filter(|it| it.starts_with("n_per_1000_") && it.ends_with("s_low"));
         assert!(rates.eq([&format!("{name}_low")]), "{what}: {names:?}");
         // Nothing measures this release's phone-days.
         let row = &exported(&job, release(&job), by)[0];
