@@ -13,7 +13,7 @@ use privacy::{Budget, Fraction};
 use protocol::{CheckedJob, Counter, Dimension, Domain, Job, Release, ReleaseKind, Row, Slot, Slots};
 use question::{CHECK_INS, Expr, Notes, Question, Sample, Value};
 
-use crate::{Interval, Schema, Total, Values, respondents, sampling::with_relative_noise};
+use crate::{Interval, Schema, Total, Values, respondents, rolls, sampling::with_relative_noise};
 
 /// The column of the phone by which coverage is measured, if the schema has it.
 pub const REGION: &str = "region";
@@ -117,9 +117,9 @@ pub fn is_measured_by(job: &Job) -> bool {
     })
 }
 
-/// Whether `job` measures it, or counts [respondents].
+/// Whether `job` measures it, counts [respondents], or is one of the [rolls].
 pub fn is_measuring(job: &Job) -> bool {
-    is_measured_by(job) || respondents::tells_apart(job, None)
+    is_measured_by(job) || respondents::tells_apart(job, None) || rolls::demands(job).is_some()
 }
 
 /// Whether some phones may be too old to answer `job`. They are the ones that skip the measuring job.
@@ -279,10 +279,16 @@ pub(crate) fn of_every_check_in() -> Question {
     Question { sample: Some(Sample::default()), ..Question::of(CHECK_INS) }
 }
 
+/// The counter of the time that uploads cover, and what a check-in adds to it.
+pub(crate) fn hours_covered() -> (Counter, Expr) {
+    // A cell of zeros is not sent, so each check-in adds one hour too many.
+    let adds = Expr::Clamp(Expr::column(HOURS_COVERED).into(), -1, MAX_HOURS_COVERED.into());
+    (Counter { name: HOURS_COVERED.into(), cap: MAX_HOURS_COVERED + 1 }, adds)
+}
+
 /// Each counter, what a check-in adds to it, and its share of ρ.
 fn counters(schema_size: i64) -> impl Iterator<Item = (Counter, Expr, f64)> {
-    // A cell of zeros is not sent, so each check-in adds one hour too many.
-    let hours = Expr::Clamp(Expr::column(HOURS_COVERED).into(), -1, MAX_HOURS_COVERED.into());
+    let (hours, adds_hours) = hours_covered();
     let is_other = Expr::Not(Expr::column(SCHEMA_SIZE).between(Some(schema_size), Some(schema_size)).into());
     let days = [false, true]
         .into_iter()
@@ -291,12 +297,9 @@ fn counters(schema_size: i64) -> impl Iterator<Item = (Counter, Expr, f64)> {
         let adds = Expr::Clamp(Expr::column(&name).into(), 0, 1);
         (Counter { name, cap: 1 }, adds, FOR_DAYS / f64::from(2 * MAX_DAYS_AGO))
     };
-    [
-        (Counter { name: HOURS_COVERED.into(), cap: MAX_HOURS_COVERED + 1 }, hours, FOR_HOURS),
-        (Counter { name: OTHER_SCHEMA.into(), cap: 1 }, is_other, FOR_SCHEMA),
-    ]
-    .into_iter()
-    .chain(days.map(day))
+    [(hours, adds_hours, FOR_HOURS), (Counter { name: OTHER_SCHEMA.into(), cap: 1 }, is_other, FOR_SCHEMA)]
+        .into_iter()
+        .chain(days.map(day))
 }
 
 /// The regions that [`job`] measures apart, if it can. The last value stands for all the others.

@@ -51,6 +51,7 @@ mod plan;
 mod quotes;
 pub mod respondents;
 mod revision;
+pub mod rolls;
 mod sampling;
 mod scalar;
 mod select;

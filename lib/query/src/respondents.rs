@@ -51,53 +51,64 @@ pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
     {
         return None;
     }
-    let (slots, renews) = match is_long(measured) {
-        true if notes.renews => (measured.slots, true),
-        // Jobs that begin together can then share one, though they end apart.
-        true => {
-            let hours =
-                measured.slots.len().next_multiple_of(24 * METER_DAYS).min(24 * MAX_TERMS * METER_DAYS);
-            (Slots::starting(measured.slots.start, hours.max(measured.slots.len())), false)
-        }
-        false => (Slots::starting(first.slots().start, 24 * METER_DAYS), true),
-    };
     let notes = Notes {
-        owner: "tally".into(),
         description: "How many check-ins have each schema, and so can answer other jobs".into(),
-        renews,
         schema_size: Some(schema.size()),
         ..Notes::default()
     };
-    let (least, terms) =
-        (size.saturating_sub(OLDER_SIZES).max(0), f64::from(slots.days_touched()) / f64::from(METER_DAYS));
+    let least = size.saturating_sub(OLDER_SIZES).max(0);
     let domain = Domain::Range { first: least, count: SIZES as u64 };
     let job = Job {
-        name: if hours == 24 { "respondents-1d".into() } else { format!("respondents-{hours}h") },
         question: question(least, least.checked_add(SIZES - 1)?, schema.size()).text(),
-        notes: notes.text(),
         dimensions: vec![Dimension { column: SCHEMA_SIZE.into(), domain }],
-        counters: Vec::new(),
-        max_cohorts: 1,
-        k: THRESHOLD,
-        slots,
-        budget: Some(Budget { epsilon: BUDGET.epsilon * terms.sqrt(), delta: BUDGET.delta * terms }),
-        releases: vec![ReleaseKind::new(hours, Fraction::ONE)],
+        ..term(hours, is_long(measured).then_some(measured), first, notes)
     };
     with_relative_noise(&job, &[1.0]).ok()
 }
 
 /// Whether `job` does for `measured` what [`job_for`]'s would, in its own term or a later one.
 pub fn serves(job: &Job, measured: &Job) -> bool {
-    let (own, notes) = (Notes::of(job), Notes::of(measured));
-    let lasts = match is_long(measured) {
-        true if notes.renews => job.slots == measured.slots && own.renews,
-        true => job.slots.start == measured.slots.start && job.slots.end >= measured.slots.end,
-        false => own.renews && !is_long(job) && job.slots.start == job.slots.start.day().slots().start,
-    };
-    lasts
+    lasts(job, is_long(measured).then_some(measured))
         && job.k <= THRESHOLD
         && job.releases.iter().all(|it| it.length == period(measured))
-        && tells_apart(job, notes.needed_schema())
+        && tells_apart(job, Notes::of(measured).needed_schema())
+}
+
+/// A job of the deployment's own with releases of so many `hours`, which asks nothing yet. It begins with a `long` job and
+/// lasts as long, if one is given, and otherwise renews itself from the day `first`.
+pub(crate) fn term(hours: u32, long: Option<&Job>, first: Day, notes: Notes) -> Job {
+    let (slots, renews) = match long {
+        Some(long) if Notes::of(long).renews => (long.slots, true),
+        // Jobs that begin together can then share one, though they end apart.
+        Some(long) => {
+            let hours = long.slots.len().next_multiple_of(24 * METER_DAYS).min(24 * MAX_TERMS * METER_DAYS);
+            (Slots::starting(long.slots.start, hours.max(long.slots.len())), false)
+        }
+        None => (Slots::starting(first.slots().start, 24 * METER_DAYS), true),
+    };
+    let terms = f64::from(slots.days_touched()) / f64::from(METER_DAYS);
+    Job {
+        name: if hours == 24 { "respondents-1d".into() } else { format!("respondents-{hours}h") },
+        question: String::new(),
+        notes: Notes { owner: "tally".into(), renews, ..notes }.text(),
+        dimensions: Vec::new(),
+        counters: Vec::new(),
+        max_cohorts: 1,
+        k: THRESHOLD,
+        slots,
+        budget: Some(Budget { epsilon: BUDGET.epsilon * terms.sqrt(), delta: BUDGET.delta * terms }),
+        releases: vec![ReleaseKind::new(hours, Fraction::ONE)],
+    }
+}
+
+/// Whether `job` runs when a term would that was made for `long`, or else for any job that is not long.
+pub fn lasts(job: &Job, long: Option<&Job>) -> bool {
+    let renews = Notes::of(job).renews;
+    match long {
+        Some(long) if Notes::of(long).renews => job.slots == long.slots && renews,
+        Some(long) => job.slots.start == long.slots.start && job.slots.end >= long.slots.end,
+        None => renews && !is_long(job) && job.slots.start == job.slots.start.day().slots().start,
+    }
 }
 
 /// Whether `job` counts them at all, and if a `size` is given, whether it tells that schema from all others.
@@ -125,8 +136,8 @@ impl Demands {
     }
 
     /// Those of `job`, if it is a roll.
-    pub fn of_roll(_job: &Job) -> Option<Self> {
-        None
+    pub fn of_roll(job: &Job) -> Option<Self> {
+        crate::rolls::demands(job)
     }
 
     /// Whether every phone that meets these meets the `others` too.
@@ -154,7 +165,7 @@ impl BySchema {
 }
 
 /// The most hours that divide a day, and of which each release of `job` is made.
-fn period(job: &Job) -> u32 {
+pub(crate) fn period(job: &Job) -> u32 {
     let fits = |hours: &u32| {
         let lengths = job.releases.iter().map(|it| it.length);
         lengths.chain([24, job.slots.start.0]).all(|it| it.is_multiple_of(*hours))

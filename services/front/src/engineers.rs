@@ -27,6 +27,7 @@ pub(crate) mod sums;
 mod transparency;
 mod trial;
 mod turns;
+mod upgrade;
 
 use std::{
     collections::HashSet,
@@ -121,6 +122,19 @@ pub fn router(
         .route("/api/jobs/{job}/releases", get(releases::list))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(releases::labelled))
         .route("/api/jobs/{job}/releases/{start}/{end}/raw", get(releases::raw));
+    let shared = Shared {
+        mirror,
+        ledger,
+        blobs,
+        groups,
+        tokens: tokens.clone(),
+        released: Arc::default(),
+        last_record: Arc::default(),
+        last_endorsements: Arc::default(),
+        earlier_schemas: Arc::default(),
+        rendered: Arc::default(),
+    };
+    tokio::spawn(upgrade::add_rolls(shared.clone()));
     publishing
         .route_layer(only(Role::Publisher))
         .merge(creating.route_layer(only(Role::Engineer)))
@@ -129,18 +143,7 @@ pub fn router(
         .route("/api/endorsements", get(transparency::endorsements).post(publish::endorsement))
         .route("/api/transparency", get(transparency::record))
         .route("/api/openapi.yaml", get(([(CONTENT_TYPE, "application/yaml")], DESCRIPTION)))
-        .with_state(Shared {
-            mirror,
-            ledger,
-            blobs,
-            groups,
-            tokens,
-            released: Arc::default(),
-            last_record: Arc::default(),
-            last_endorsements: Arc::default(),
-            earlier_schemas: Arc::default(),
-            rendered: Arc::default(),
-        })
+        .with_state(shared)
         .merge(oidc::router(sign_in))
 }
 

@@ -10,7 +10,7 @@ use deployment::{Binaries, Cluster, Deployment, Loopback, Options, Shape, Topolo
 use front::api::{self, Role};
 use platform::{Clock, ClockPlan, Leg, real_ms};
 use protocol::{Day, Entry, Hash, Job, RunLength, Slot};
-use query::{Schema, respondents};
+use query::{Schema, rolls};
 use tokio::time::sleep;
 
 use super::app::VERSIONS;
@@ -133,8 +133,7 @@ impl Stage {
 fn measuring(jobs: &[Job], start: Slot, schema: &Schema) -> Result<Vec<Job>> {
     let mut all = vec![query::coverage::job("coverage", start, schema)];
     for job in jobs {
-        let is_served = all.iter().any(|it| respondents::serves(it, job));
-        all.extend(respondents::job_for(job, start.day(), schema).filter(|_| !is_served));
+        all.extend(rolls::lacking(job, start.day(), schema, &all));
     }
     let budget = Some(privacy::Budget { epsilon: 24.0, delta: 1e-6 });
     all.into_iter().map(|job| Ok(Job { budget, k: 10, ..job }.calibrated()?)).collect()

@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow};
 use front::api::{Client, JobState, JobSummary, NamedSql, Query, move_long_lists_out, why_refused_by_any};
 use platform::Clock;
 use protocol::Job;
-use query::{Fleet, Plan, Together, coverage, respondents};
+use query::{Fleet, Plan, Together, coverage, rolls};
 use serde::Serialize;
 
 use super::{print, show_question};
@@ -64,8 +64,7 @@ pub async fn run(
     all.extend(measuring.map(|start| coverage::job("coverage", start.day().slots().start, &schema)));
     let before = all.len();
     for at in 0..paths.len() {
-        let is_served = all.iter().any(|it| respondents::serves(it, &all[at]));
-        all.extend(respondents::job_for(&all[at], all[at].slots.start.day(), &schema).filter(|_| !is_served));
+        all.extend(rolls::lacking(&all[at], all[at].slots.start.day(), &schema, &all));
     }
     let mut as_logged = all.clone();
     as_logged.iter_mut().for_each(|job| _ = move_long_lists_out(job));

@@ -2,15 +2,15 @@
 
 use std::fs;
 
-use deployment::Options;
+use deployment::{Options, Role};
 use front::api::JobState;
-use protocol::{Job, Slot, Slots};
-use query::Schema;
+use protocol::{Entry, Job, Slot, Slots};
+use query::{Schema, rolls::Class};
 use question::Notes;
 
 use crate::{
     admission::{START, Stage},
-    running::persist,
+    running::{log, persist},
     site::eventually,
 };
 
@@ -150,4 +150,27 @@ async fn sql_that_an_earlier_release_logged_is_found_again_though_it_is_refused_
     assert!(eventually(|| stage.site.run("job create old.sql")).contains("logged already"));
     let refusal = stage.site.run("job create new.sql").unwrap_err().to_string();
     assert!(refusal.contains("score > 7 is a test, and not a number"), "{refusal}");
+}
+
+/// The jobs are logged by hand, as an earlier release left them.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_front_that_starts_gives_running_jobs_their_rolls_but_none_that_was_retired() {
+    let stage = Stage::start(Options::default()).await;
+    for hours in [6, 8] {
+        let rest = "region, COUNT(*) FROM warnings GROUP BY 1";
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '{hours}h') {rest}");
+        let job = query::compile(&format!("every-{hours}"), &sql, &schema(), START).unwrap();
+        log(&stage.site, &[Entry::Job(job.clone())]).await;
+        stage.advance_to(START.plus(hours)).await;
+        for front in stage.cluster.with_role(Role::Front) {
+            front.kill();
+            front.start().unwrap();
+        }
+        let name = format!("respondents-{hours}h");
+        let roll = persist(async || stage.api.job(&name).await).await.job;
+        assert!(Class::of(&job, &schema(), 0).unwrap().is_counted_by(&roll) && roll.slots.start == START.plus(24));
+        eventually(|| stage.site.run(&format!("job retire {name}")));
+    }
+    let all = persist(async || stage.api.jobs().await).await;
+    assert_eq!(all.iter().filter(|it| it.name.starts_with("respondents")).count(), 2);
 }

@@ -53,7 +53,7 @@ pub(super) struct Neighbours {
     pub retired: BTreeSet<Hash>,
     /// Gives the present schema, which few jobs need and which is slow to parse.
     pub schema: Arc<dyn Fn() -> Option<Schema> + Send + Sync>,
-    /// Those before it, oldest first, if they have been asked for.
+    /// Those before it, oldest first.
     pub earlier_schemas: Arc<[Schema]>,
     /// How many jobs the log held, of any kind.
     logged: usize,
@@ -114,23 +114,24 @@ pub(super) async fn log(
 /// Logs the jobs that `job` needs and the deployment lacks, if there is room for them.
 async fn log_measuring(shared: &Shared, job: &Arc<CheckedJob>, token: &str) -> Result<(), Problem> {
     for _ in 0..MAX_MEASURING {
-        let (neighbours, needy) = (shared.read(|catalog| Ok(shared.neighbours(catalog)))?, job.clone());
-        let Some(Measuring { job, replaced }) = compute(move || Ok(neighbours.measuring_for(&needy))).await?
-        else {
-            break;
-        };
-        if !replaced.is_empty() {
-            shared.ledger.change(&Change::RetireJobs(replaced)).await.map_err(ledger_down)?;
-            shared.catch_up().await?;
-        }
-        // It conflicts if another was logged meanwhile. A new job's own admission says whether that one will do.
-        if let Some(problem) =
-            append(shared, &job, token).await.err().filter(|it| it.status != StatusCode::CONFLICT)
-        {
-            return Err(problem);
-        }
+        let (neighbours, needy) = (shared.neighbours().await?, job.clone());
+        let Some(measuring) = compute(move || Ok(neighbours.measuring_for(&needy))).await? else { break };
+        append_measuring(shared, measuring, token).await?;
     }
     Ok(())
+}
+
+pub(super) async fn append_measuring(
+    shared: &Shared,
+    Measuring { job, replaced }: Measuring,
+    token: &str,
+) -> Result<(), Problem> {
+    if !replaced.is_empty() {
+        shared.ledger.change(&Change::RetireJobs(replaced)).await.map_err(ledger_down)?;
+        shared.catch_up().await?;
+    }
+    // It conflicts if another was logged meanwhile. A new job's own admission says whether that one will do.
+    append(shared, &job, token).await.err().filter(|it| it.status != StatusCode::CONFLICT).map_or(Ok(()), Err)
 }
 
 async fn store_lists(shared: &Shared, lists: Vec<Bytes>) -> Result<(), Problem> {
@@ -207,7 +208,12 @@ pub(super) fn check_name(name: &str) -> Result<(), Problem> {
 }
 
 impl Shared {
-    pub(super) fn neighbours(&self, catalog: &Catalog) -> Neighbours {
+    pub(super) async fn neighbours(&self) -> Result<Neighbours, Problem> {
+        let earlier_schemas = self.earlier_schemas().await?;
+        self.read(|catalog| Ok(self.neighbours_in(catalog, earlier_schemas)))
+    }
+
+    pub(super) fn neighbours_in(&self, catalog: &Catalog, earlier_schemas: Arc<[Schema]>) -> Neighbours {
         let now = Slot::at(catalog.position().time());
         let jobs = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| &logged.job);
         let counts =
@@ -225,15 +231,17 @@ impl Shared {
             renewing,
             retired,
             schema: Arc::new(move || configuration.document.schema.parse().ok()),
-            earlier_schemas: Arc::default(),
+            earlier_schemas,
             logged: catalog.job_entries() as usize,
         }
     }
 
     /// Checks `job` against the log as it is now, and returns how many jobs that holds. `None` if it holds this one.
     async fn admit(&self, job: &Arc<CheckedJob>) -> Result<Option<usize>, Problem> {
-        let look =
-            |catalog: &Catalog| catalog.index_of(&job.id()).is_none().then(|| self.neighbours(catalog));
+        let earlier_schemas = self.earlier_schemas().await?;
+        let look = |catalog: &Catalog| {
+            catalog.index_of(&job.id()).is_none().then(|| self.neighbours_in(catalog, earlier_schemas))
+        };
         let (Some(neighbours), job) = (self.read(|catalog| Ok(look(catalog)))?, job.clone()) else {
             return Ok(None);
         };
@@ -291,6 +299,11 @@ impl Neighbours {
             self.retire(&coverage.replaced);
             self.add(coverage.job);
         }
+        self.push(job);
+    }
+
+    /// Takes `job` alone as logged.
+    pub fn push(&mut self, job: Arc<CheckedJob>) {
         if self.jobs.iter().any(|logged| logged.id() == job.id()) {
             return;
         }
@@ -302,12 +315,14 @@ impl Neighbours {
         self.jobs.push(job);
     }
 
+    /// Phones that have checked in this hour were not asked. A test deployment's phones wait for their jobs.
+    pub fn first_start(&self) -> Slot {
+        if self.trust.no_noise_jobs { self.now } else { self.earliest }
+    }
+
     /// Refuses a job that phones would not answer from start to end, or whose name is in use then.
     pub fn admit(&self, job: &Arc<CheckedJob>) -> Result<(), Problem> {
-        let conflict = |code, detail: String| Problem::new(StatusCode::CONFLICT, code, detail);
-        // Phones that have checked in this hour were not asked. A test deployment's phones wait for their jobs.
-        let earliest = if self.trust.no_noise_jobs { self.now } else { self.earliest };
-        if job.slots.start < earliest {
+        if job.slots.start < self.first_start() {
             return Err(conflict(
                 "starts_in_past",
                 "the job's start is in the past, or under ten minutes away; start it with a later hour"
@@ -325,6 +340,11 @@ impl Neighbours {
             with_it.add(coverage.job);
             return with_it.admit(job);
         }
+        self.check_room(job)
+    }
+
+    /// The part of that which leaves aside its start, and the jobs that it needs.
+    pub fn check_room(&self, job: &Arc<CheckedJob>) -> Result<(), Problem> {
         let others: Vec<_> = self.jobs.iter().filter(|other| other.id() != job.id()).cloned().collect();
         let namesakes: Vec<_> = others.iter().filter(|other| other.name == job.name).collect();
         if namesakes.len() >= MAX_UNFINISHED_JOBS || namesakes.iter().any(|it| it.slots.overlaps(job.slots)) {
@@ -361,6 +381,10 @@ impl Neighbours {
             }
         })
     }
+}
+
+fn conflict(code: &'static str, detail: String) -> Problem {
+    Problem::new(StatusCode::CONFLICT, code, detail)
 }
 
 fn holds_names(list: &[u8], count: u64) -> bool {

@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use protocol::{CheckedJob, Day, Hash, Job};
-use query::{Schema, coverage, respondents};
+use query::{
+    Schema, coverage, respondents,
+    rolls::{self, Class},
+};
 use question::Notes;
 
 use super::create::Neighbours;
@@ -11,19 +14,24 @@ use super::create::Neighbours;
 const NAME: &str = "coverage";
 /// Jobs of a name that have not begun, and will not within so many hours, measure nothing for today's jobs.
 const SOON: u32 = 7 * 24;
+/// Each takes 0.3% of what a phone allows.
+const MAX_ROLLS: usize = 10;
 
 /// A job that measures coverage or counts respondents, and is still to be logged.
 pub(super) struct Measuring {
     pub job: Arc<CheckedJob>,
-    /// Those for earlier schemas that have not begun. They are retired, and it takes their place.
+    /// Those for earlier schemas that have not begun, or rolls that no job needs. They are retired, and it takes their place.
     pub replaced: BTreeSet<Hash>,
 }
 
 impl Neighbours {
-    /// The next that `job` needs, of at most two.
-    pub(super) fn measuring_for(&self, job: &Job) -> Option<Measuring> {
-        let respondents = || Some(Measuring { job: self.respondents_for(job)?, replaced: BTreeSet::new() });
-        self.coverage_for(job).or_else(respondents)
+    /// The next that `job` needs, of at most two. Where a roll has no room, the count by schema stands in for it.
+    pub(super) fn measuring_for(&self, job: &Arc<CheckedJob>) -> Option<Measuring> {
+        self.coverage_for(job).or_else(|| match self.class_of(job) {
+            Some(class) if self.has_roll(job, &class) => None,
+            Some(class) => self.roll_for(job, &class).or_else(|| self.respondents_for(job)),
+            None => self.respondents_for(job),
+        })
     }
 
     /// If `job` needs one, and the deployment has none for its present schema that will go on. It follows one for an earlier
@@ -64,23 +72,78 @@ impl Neighbours {
     }
 
     /// If `job` needs one, and the deployment has none that will do.
-    fn respondents_for(&self, job: &Job) -> Option<Arc<CheckedJob>> {
+    fn respondents_for(&self, job: &Job) -> Option<Measuring> {
         Notes::of(job).schema_size?;
-        let is_long = respondents::is_long(job);
-        let mut present = if is_long { &self.jobs } else { &self.renewing }.iter();
-        if present.any(|it| respondents::serves(it, job) && (is_long || self.begins_soon(it))) {
+        let (is_long, serves) = (respondents::is_long(job), |it: &Job| respondents::serves(it, job));
+        if self.has(is_long, serves) {
             return None;
         }
         let schema = (self.schema)()?;
+        let job = self.first_term(job, is_long, |day| respondents::job_for(job, day, &schema));
+        Some(Measuring { job: job.filter(|it| serves(it))?, replaced: BTreeSet::new() })
+    }
+
+    /// The class of `job`, if it needs a roll.
+    pub(super) fn class_of(&self, job: &Job) -> Option<Class> {
+        let schema = coverage::matters_to(job).then(|| (self.schema)())??;
+        Class::of(job, &schema, self.earlier_schemas.first().unwrap_or(&schema).size())
+    }
+
+    fn has_roll(&self, job: &Job, class: &Class) -> bool {
+        let has = |long: Option<&Job>| {
+            self.has(long.is_some(), |it| class.is_counted_by(it) && respondents::lasts(it, long))
+        };
+        respondents::is_long(job) && has(Some(job)) || self.to_begin_with(job).is_none() && has(None)
+    }
+
+    /// A new one, if there is room for it beside `job`. It takes the place of the rolls that no job needs any more.
+    pub(super) fn roll_for(&self, job: &Arc<CheckedJob>, class: &Class) -> Option<Measuring> {
+        let long = self.to_begin_with(job);
+        let roll = self.first_term(job, long.is_some(), |day| class.roll(long, day))?;
+        let schema = (self.schema)()?;
+        // With a first schema of no size, every job that can use a roll has a class.
+        let classes: Vec<_> =
+            self.jobs.iter().chain([job]).filter_map(|it| Class::of(it, &schema, -1)).collect();
+        let rolls = self.jobs.iter().filter(|it| rolls::demands(it).is_some());
+        let (needed, idle): (Vec<_>, _) =
+            rolls.partition(|it| classes.iter().any(|class| class.is_counted_by(it)));
+        let replaced = idle.into_iter().map(|it| it.id()).collect();
+        let mut with_it = self.clone();
+        with_it.retire(&replaced);
+        with_it.check_room(&roll).ok()?;
+        with_it.push(roll.clone());
+        let has_room = BTreeSet::from_iter(needed.iter().map(|it| &it.name)).len() < MAX_ROLLS
+            && (self.jobs.iter().any(|it| it.id() == job.id()) || with_it.check_room(job).is_ok());
+        has_room.then_some(Measuring { job: roll, replaced })
+    }
+
+    /// `job`, if it is long and its roll can still begin with it.
+    fn to_begin_with<'a>(&self, job: &'a Job) -> Option<&'a Job> {
+        (respondents::is_long(job) && job.slots.start >= self.first_start()).then_some(job)
+    }
+
+    /// Whether a job that `serves` is logged and, unless it `is_long`, will soon run and go on.
+    fn has(&self, is_long: bool, serves: impl Fn(&Job) -> bool) -> bool {
+        let mut present = if is_long { &self.jobs } else { &self.renewing }.iter();
+        present.any(|it| serves(it) && (is_long || self.begins_soon(it)))
+    }
+
+    /// The first of the jobs that are `made` for `job`, on one day or another, which was never retired.
+    fn first_term(
+        &self,
+        job: &Job,
+        is_long: bool,
+        made: impl Fn(Day) -> Option<Job>,
+    ) -> Option<Arc<CheckedJob>> {
         let term = |retired_before: usize| {
             // A long job's can begin only with that job, so it takes another name in place of a later day.
             let (days, underscores) = if is_long { (0, retired_before) } else { (retired_before, 0) };
-            let term = respondents::job_for(job, self.first_days(job).nth(days)?, &schema)?;
+            let term = made(self.first_days(job).nth(days)?)?;
             let name = self.unused_name(&(term.name.clone() + &"_".repeat(underscores)), job);
             Job { name, ..term }.check(self.trust()).ok().map(Arc::new)
         };
         let found = (0..).map_while(term).find(|it| !self.retired.contains(&it.id()));
-        found.filter(|it| respondents::serves(it, job) && (is_long || self.begins_soon(it)))
+        found.filter(|it| is_long || self.begins_soon(it))
     }
 
     /// Those on which a job that measures `job` can begin. One that was retired cannot be logged again, but the same can start
@@ -114,5 +177,105 @@ impl Neighbours {
         let mut terms = self.jobs.iter().chain([last]).filter(|it| it.name == last.name);
         coverage::is_term(last)
             && terms.any(|it| it.slots.start <= self.now.plus(SOON) && coverage::is_term(it))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::engineers::create::prepare;
+
+    /// Noon of some day.
+    const NOW: u64 = 22_000 * 86_400 + 43_200;
+
+    fn deployment() -> Neighbours {
+        Neighbours::none(NOW, &Schema::EXAMPLE.parse().unwrap())
+    }
+
+    fn create_from(all: &mut Neighbours, name: &str, sql: &str) -> Arc<CheckedJob> {
+        let job = query::compile(name, sql, &(all.schema)().unwrap(), all.earliest).unwrap();
+        let (job, _) = prepare(job, all.trust()).unwrap();
+        all.admit(&job).unwrap();
+        all.add(job.clone());
+        job
+    }
+
+    fn create(all: &mut Neighbours, name: &str, options: &str, key: &str) -> Arc<CheckedJob> {
+        let rest = format!("{key}, COUNT(*) FROM warnings GROUP BY 1");
+        create_from(all, name, &format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) {rest}"))
+    }
+
+    /// The names of the rolls, and those of the counts by schema.
+    fn measuring(all: &Neighbours) -> [Vec<&str>; 2] {
+        let names = |is_one: fn(&Job) -> bool| {
+            Vec::from_iter(all.jobs.iter().filter(|it| is_one(it)).map(|it| &*it.name))
+        };
+        [names(|it| rolls::demands(it).is_some()), names(|it| respondents::tells_apart(it, None))]
+    }
+
+    #[test]
+    fn the_examples_fit_with_their_rolls_through_two_renewals_of_those() {
+        let (mut all, folder) = (deployment(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/jobs"));
+        let files = BTreeSet::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()));
+        for _ in 0..3 {
+            for path in &files {
+                let sql = fs::read_to_string(path).unwrap().replace(
+                    "(epsilon",
+                    &format!("(start = '{}', epsilon", query::days::label(all.now.plus(24).day())),
+                );
+                let job = create_from(&mut all, path.file_stem().unwrap().to_str().unwrap(), &sql);
+                assert!(all.class_of(&job).is_none_or(|class| all.has_roll(&job, &class)), "{path:?}");
+            }
+            assert_eq!(measuring(&all)[0].iter().collect::<BTreeSet<_>>().len(), 2);
+            (all.now, all.earliest) = (all.now.plus(28 * 24), all.earliest.plus(28 * 24));
+            for last in all
+                .renewing
+                .clone()
+                .into_iter()
+                .filter(|it| it.slots.end <= all.now.plus(24))
+                .collect::<Vec<_>>()
+            {
+                all.push(admission::next_term(all.trust(), &last).unwrap());
+            }
+            let now = all.now;
+            all.jobs.retain(|it| it.slots.end > now);
+        }
+    }
+
+    #[test]
+    fn a_job_that_finds_ten_rolls_in_use_is_counted_by_schema_and_an_idle_one_makes_way() {
+        let mut all = deployment();
+        let mut jobs = Vec::new();
+        for hours in [1, 2, 3, 4, 6] {
+            for key in ["sender", "region"] {
+                jobs.push(create(
+                    &mut all,
+                    &format!("{key}-{hours}"),
+                    &format!("epsilon = 0.3, releases = '{hours}h'"),
+                    key,
+                ));
+            }
+        }
+        create(&mut all, "eleventh", "epsilon = 0.3, releases = '8h'", "sender");
+        assert_eq!((measuring(&all)[0].len(), &measuring(&all)[1][..]), (10, &["respondents-8h"][..]));
+
+        all.retire(&[jobs[8].id(), jobs[9].id()].into());
+        create(&mut all, "twelfth", "epsilon = 0.3, releases = '12h'", "sender");
+        assert_eq!(measuring(&all)[0][7..], ["respondents-4h_", "respondents-12h"]);
+    }
+
+    #[test]
+    fn a_long_job_has_a_roll_that_begins_with_it_unless_it_has_begun() {
+        let mut all = deployment();
+        let long = create(&mut all, "long", "epsilon = 0.3, days = 56", "sender");
+        let roll = all.jobs.iter().find(|it| rolls::demands(it).is_some()).unwrap().clone();
+        assert_eq!(roll.slots, long.slots);
+
+        (all.now, all.earliest) = (all.now.plus(48), all.earliest.plus(48));
+        assert!(all.measuring_for(&long).is_none());
+        all.retire(&[roll.id()].into());
+        assert_eq!(all.measuring_for(&long).unwrap().job.slots.start, long.slots.start.plus(48));
     }
 }

@@ -86,9 +86,7 @@ impl Shared {
                 format!("plan after at most {MAX_JOBS_BEFORE} jobs"),
             ));
         }
-        let (schema, mut neighbours) =
-            (Arc::new(self.schema().await?), self.read(|catalog| Ok(self.neighbours(catalog)))?);
-        neighbours.earlier_schemas = self.earlier_schemas().await?;
+        let (schema, mut neighbours) = (Arc::new(self.schema().await?), self.neighbours().await?);
         // Each job takes a turn of its own, so that other requests get theirs, and the work ends if the caller hangs up.
         for earlier in std::mem::take(&mut query.after) {
             let (schema, token) = (schema.clone(), caller.0.clone());
