@@ -990,7 +990,7 @@ components:
         misses_late_actions: { type: boolean, description: Whether its results have the caveat late_actions }
         limits:
           type: object
-          description: The least and the greatest value of each column that it sums, averages, ranks or puts through a function
+          description: The least and the greatest value of each column of integers that it groups by, sums, averages, ranks or puts through a function
           additionalProperties: { type: array, items: { type: integer } }
         releases:
           type: array

@@ -35,7 +35,7 @@ pub use crate::{
     attachments::attachments,
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
-    notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair, Rest},
+    notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
     sample::Sample,
     term::{Operation, Term},
 };

@@ -44,9 +44,6 @@ pub struct Notes {
     /// The size of the deployment's first schema that has all that the job reads, if that one is smaller.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub least_schema: Option<i64>,
-    /// The dimensions whose last position, before that of a `ROLLUP`, takes the rows that have no other.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub rest: BTreeMap<String, Rest>,
     /// Numbers that are worked out from a cohort's noisy counters. They cost no further privacy.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub measures: Vec<Measure>,
@@ -83,26 +80,6 @@ pub struct Notes {
     /// The revision of the compiler that made the job, if the first one could have made it wrongly.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub compiler: Option<u32>,
-}
-
-/// What a dimension's [last position](Notes::rest) takes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Rest {
-    /// The values that the dimension does not list.
-    Other,
-    /// The days that are too long ago to have a position.
-    Earlier,
-}
-
-impl Rest {
-    /// In a release.
-    pub fn label(self) -> &'static str {
-        match self {
-            Self::Other => "(other)",
-            Self::Earlier => "(earlier)",
-        }
-    }
 }
 
 /// One term of an `ORDER BY`.
@@ -233,13 +210,6 @@ impl Notes {
     /// The size of schema from which on an app has all that the job reads, if the job says.
     pub fn needed_schema(&self) -> Option<i64> {
         self.least_schema.or(self.schema_size)
-    }
-
-    /// The position in this `dimension` of `job` that takes the rows which have no other, if it has one.
-    pub fn rest_of(&self, job: &Job, question: &Question, dimension: usize) -> Option<(u64, Rest)> {
-        let dimension = job.dimensions.get(dimension).filter(|_| !job.is_opaque())?;
-        let position = dimension.domain.size().checked_sub(1 + u64::from(question.rollup))?;
-        Some((position, *self.rest.get(&dimension.column)?))
     }
 
     /// The measures that a release shows: those that were selected, and then the derived numbers.

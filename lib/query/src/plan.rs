@@ -9,7 +9,7 @@ use question::{CHECK_INS, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fleet, FleetError, Schema, Values, coverage, cuts,
+    Column, Fleet, FleetError, Schema, Values, coverage, cuts,
     forecast::{Cohorts, Forecast, ratio},
     late,
     lives::Lives,
@@ -45,8 +45,7 @@ pub struct Plan {
     /// Whether it has the caveat [`LateActions`](crate::Caveat::LateActions).
     #[serde(default)]
     pub misses_late_actions: bool,
-    /// The range of each column of integers that it sums, averages, ranks or puts through a function. It takes a value beyond
-    /// that as the nearest end.
+    /// The range of each column of integers that it groups by, sums, averages, ranks or puts through a function.
     #[serde(default)]
     pub limits: BTreeMap<String, (i64, i64)>,
     /// One for each kind of release, shortest first.
@@ -140,9 +139,13 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
     let at_bounds = admission::spending::daily_rho_at_bounds(job) * days;
     let passes_budget = job.budget.is_some_and(|budget| at_bounds > budget.rho());
     let lives = (passes_budget && can_run_out(job)).then(|| Lives::of(job, schema, fleet));
-    let mut ranges = Notes::of(job).ranges;
-    let integers = || schema.columns(&question.from).filter(|it| matches!(it.values, Values::Range { .. }));
-    ranges.retain(|name, _| integers().any(|it| it.name == *name));
+    let measured = Notes::of(job).ranges;
+    let limit = |column: &Column| {
+        let is_grouped = !column.is_built_in() && question.dimension_of(job, &column.name).is_some();
+        let is_integer = matches!(column.values, Values::Range { .. });
+        let range = measured.get(&column.name).copied().or(is_grouped.then(|| column.values.ends()));
+        Some((column.name.clone(), range.filter(|_| is_integer)?))
+    };
     Ok(Plan {
         table: question.from.clone(),
         slots: job.slots,
@@ -154,7 +157,7 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         most_cut: cut.and_then(|cut| cut.counter),
         is_sampled: coverage::matters_to(job),
         misses_late_actions: late::misses_actions(job, &question),
-        limits: ranges,
+        limits: schema.columns(&question.from).filter_map(limit).collect(),
         releases: job
             .releases
             .iter()

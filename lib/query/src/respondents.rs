@@ -61,7 +61,7 @@ pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
     let job = Job {
         question: question(least, least.checked_add(SIZES - 1)?, schema.size()).text(),
         dimensions: vec![Dimension { column: SCHEMA_SIZE.into(), domain }],
-        ..term(hours, is_long(measured).then_some(measured), first, notes)
+        ..term(hours, is_long(measured).then_some(measured), first, BUDGET.epsilon, notes)
     };
     with_relative_noise(&job, &[1.0]).ok()
 }
@@ -75,8 +75,8 @@ pub fn serves(job: &Job, measured: &Job) -> bool {
 }
 
 /// A job of the deployment's own with releases of so many `hours`, which asks nothing yet. It begins with a `long` job and
-/// lasts as long, if one is given, and otherwise renews itself from the day `first`.
-pub(crate) fn term(hours: u32, long: Option<&Job>, first: Day, notes: Notes) -> Job {
+/// lasts as long, if one is given, and otherwise renews itself from the day `first`. Its `epsilon` is for each 28 days.
+pub(crate) fn term(hours: u32, long: Option<&Job>, first: Day, epsilon: f64, notes: Notes) -> Job {
     let (slots, renews) = match long {
         Some(long) if Notes::of(long).renews => (long.slots, true),
         // Jobs that begin together can then share one, though they end apart.
@@ -96,7 +96,7 @@ pub(crate) fn term(hours: u32, long: Option<&Job>, first: Day, notes: Notes) -> 
         max_cohorts: 1,
         k: THRESHOLD,
         slots,
-        budget: Some(Budget { epsilon: BUDGET.epsilon * terms.sqrt(), delta: BUDGET.delta * terms }),
+        budget: Some(Budget { epsilon: epsilon * terms.sqrt(), delta: BUDGET.delta * terms }),
         releases: vec![ReleaseKind::new(hours, Fraction::ONE)],
     }
 }

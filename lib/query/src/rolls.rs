@@ -17,6 +17,8 @@ use crate::{
     sampling::with_relative_noise,
 };
 
+/// For each 28 days. It takes 0.26% of what a phone allows.
+pub const EPSILON: f64 = 0.2;
 /// Phones that do not name domains skip any job with an opaque dimension. All others give this one the same value.
 const DOMAIN: &str = "domain";
 const ANY_DOMAIN: &str = "any.example";
@@ -62,8 +64,8 @@ impl Class {
     }
 
     /// Its roll. That begins and ends with `long`, if a [long](respondents::is_long) job is given, and otherwise renews itself
-    /// from the day `first`.
-    pub fn roll(&self, long: Option<&Job>, first: Day) -> Option<Job> {
+    /// from the day `first`. Its `epsilon` is for each 28 days.
+    pub fn roll(&self, long: Option<&Job>, first: Day, epsilon: f64) -> Option<Job> {
         let Demands { schema, domains, .. } = self.demands;
         let mut description =
             "How many check-ins can answer other jobs, and the time that they cover".to_owned();
@@ -81,7 +83,7 @@ impl Class {
             dimensions: self.regions.iter().cloned().chain(opaque).collect(),
             counters: vec![counter],
             max_cohorts: 1 + u32::from(self.regions.is_some()),
-            ..respondents::term(self.hours, long, first, Notes { description, ..Notes::default() })
+            ..respondents::term(self.hours, long, first, epsilon, Notes { description, ..Notes::default() })
         };
         with_relative_noise(&job, &noise).ok()
     }
@@ -95,7 +97,7 @@ pub fn lacking(job: &Job, first: Day, schema: &Schema, others: &[Job]) -> Option
         Some(class) if others.iter().any(|it| class.is_counted_by(it) && respondents::lasts(it, long)) => {
             None
         }
-        Some(class) => class.roll(long, first),
+        Some(class) => class.roll(long, first, EPSILON),
         None if others.iter().any(|it| respondents::serves(it, job)) => None,
         None => respondents::job_for(job, first, schema),
     }?;

@@ -32,8 +32,8 @@ impl Plan {
     fn left_out(&self) -> Option<Section> {
         let limit = |(column, (from, to)): (&String, &(i64, i64))| {
             format!(
-                "Sums, averages, percentiles and functions take a {column} beyond {from} to {to} as the nearest end. \
-                 Comparisons see its true value. Earlier SDKs drop it."
+                "If an app records {column} beyond {from} to {to}, comparisons see that value, sums and functions take the \
+                 nearest end, and GROUP BY has no cohort for it. Earlier SDKs drop it."
             )
         };
         let late = "What a user does over three hours after a warning is left out, if it would lower a count or move the \

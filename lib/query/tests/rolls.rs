@@ -61,7 +61,7 @@ fn jobs_share_one_only_if_the_same_phones_answer_them() {
     ];
     let classes = all.map(|(options, rest)| class(options, rest).unwrap());
     for (at, own) in classes.iter().enumerate() {
-        let roll = own.roll(None, Day(0)).unwrap().check_for(false).unwrap();
+        let roll = own.roll(None, Day(0), rolls::EPSILON).unwrap().check_for(false).unwrap();
         let served = Vec::from_iter((0..all.len()).filter(|it| classes[*it].is_counted_by(&roll)));
         assert_eq!(served, if at == 0 { vec![0, 1] } else { vec![at] });
 
@@ -71,15 +71,19 @@ fn jobs_share_one_only_if_the_same_phones_answer_them() {
         let daily = admission::spending::daily_rho_at_bounds(&roll);
         assert!(
             28.0 * daily <= roll.budget.unwrap().rho()
-                && phone::Limits::default().share_of_day(&roll) < 0.0035
+                && phone::Limits::default().share_of_day(&roll) < 0.0027
         );
     }
 }
 
 #[test]
 fn it_counts_the_hours_of_apps_whose_schema_is_new_enough_in_their_region_and_in_the_total() {
-    let roll =
-        class("releases = '6h'", BY_REGION).unwrap().roll(None, Day(0)).unwrap().check_for(false).unwrap();
+    let roll = class("releases = '6h'", BY_REGION)
+        .unwrap()
+        .roll(None, Day(0), rolls::EPSILON)
+        .unwrap()
+        .check_for(false)
+        .unwrap();
     let sent = |size: Option<i64>, region: &str| {
         let columns = [("region", Value::Name(region.into())), ("hours_covered", Value::Integer(30))];
         let row =

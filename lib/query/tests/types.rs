@@ -192,5 +192,5 @@ fn comparisons_see_an_integer_beyond_its_range_and_functions_take_the_nearest_en
     let job = job("AVG(ms), COUNTIF(tries > 3 AND screen LIKE 'c%') FROM taps").unwrap();
     let plan = plan(&job, &SCHEMA.parse().unwrap(), &Default::default()).unwrap();
     assert_eq!(plan.limits, [("ms".into(), (0, 20_000))].into());
-    assert!(plan.to_string().contains("beyond 0 to 20000 as the nearest end"), "{plan}");
+    assert!(plan.to_string().contains("ms beyond 0 to 20000"), "{plan}");
 }

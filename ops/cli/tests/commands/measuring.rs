@@ -158,7 +158,8 @@ async fn a_front_that_starts_gives_running_jobs_their_rolls_but_none_that_was_re
     let stage = Stage::start(Options::default()).await;
     for hours in [6, 8] {
         let rest = "region, COUNT(*) FROM warnings GROUP BY 1";
-        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '{hours}h') {rest}");
+        let sql =
+            format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '{hours}h') {rest}");
         let job = query::compile(&format!("every-{hours}"), &sql, &schema(), START).unwrap();
         log(&stage.site, &[Entry::Job(job.clone())]).await;
         stage.advance_to(START.plus(hours)).await;
@@ -168,7 +169,9 @@ async fn a_front_that_starts_gives_running_jobs_their_rolls_but_none_that_was_re
         }
         let name = format!("respondents-{hours}h");
         let roll = persist(async || stage.api.job(&name).await).await.job;
-        assert!(Class::of(&job, &schema(), 0).unwrap().is_counted_by(&roll) && roll.slots.start == START.plus(24));
+        assert!(
+            Class::of(&job, &schema(), 0).unwrap().is_counted_by(&roll) && roll.slots.start == START.plus(24)
+        );
         eventually(|| stage.site.run(&format!("job retire {name}")));
     }
     let all = persist(async || stage.api.jobs().await).await;

@@ -52,7 +52,7 @@ fn a_cluster_stops_at_ctrl_c_and_starts_again_with_its_data() {
     assert!(site.ok("job create @examples/jobs/what-people-did.sql").contains("logged already"));
     let ids = |list: String| list.lines().map(|line| line[..8].to_owned()).collect::<Vec<_>>();
     let jobs = ids(site.ok("job list"));
-    assert_eq!(jobs.len(), 1 + 3 + 3, "a heading, the jobs that measure coverage and respondents, and these");
+    assert_eq!(jobs.len(), 1 + 4 + 3, "a heading, the jobs that measure coverage and respondents, and these");
     assert!(has_row(&site.ok(&format!("job show {}", jobs[3])), "epsilon 0.00 spent, 3.20 left"));
     let json = |line| serde_json::from_str::<serde_json::Value>(&site.ok(line)).unwrap();
     assert_eq!(json("job list --json")[2]["id"], json("job show warnings-by-region --json")["summary"]["id"]);

@@ -213,7 +213,8 @@ async fn a_front_logs_a_count_of_respondents_for_each_job_that_no_other_will_do_
         ("daily", "days = 7", LOW_SCORES, vec![]),
         ("six", "releases = '6h, 1d'", LOW_SCORES, vec![("respondents-6h", 28)]),
         ("long", "days = 84", "COUNT(*) AS n FROM warnings", vec![("respondents-1d_", 84)]),
-        ("shorter", "days = 70", LOW_SCORES, vec![]),
+        ("shorter", "days = 70", "COUNT(*) AS n FROM warnings", vec![]),
+        ("scores", "days = 70", LOW_SCORES, vec![("respondents-1d__", 84)]),
     ];
     let mut expected = Vec::new();
     for (name, options, what, more) in jobs {

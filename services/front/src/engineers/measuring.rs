@@ -1,6 +1,6 @@
 //! Which jobs are to measure coverage and count respondents for a new job. No I/O.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, f64::consts::SQRT_2, sync::Arc};
 
 use protocol::{CheckedJob, Day, Hash, Job};
 use query::{
@@ -14,7 +14,7 @@ use super::create::Neighbours;
 const NAME: &str = "coverage";
 /// Jobs of a name that have not begun, and will not within so many hours, measure nothing for today's jobs.
 const SOON: u32 = 7 * 24;
-/// Each takes 0.3% of what a phone allows.
+/// Together they take 2.6% of what a phone allows.
 const MAX_ROLLS: usize = 10;
 
 /// A job that measures coverage or counts respondents, and is still to be logged.
@@ -99,7 +99,6 @@ impl Neighbours {
     /// A new one, if there is room for it beside `job`. It takes the place of the rolls that no job needs any more.
     pub(super) fn roll_for(&self, job: &Arc<CheckedJob>, class: &Class) -> Option<Measuring> {
         let long = self.to_begin_with(job);
-        let roll = self.first_term(job, long.is_some(), |day| class.roll(long, day))?;
         let schema = (self.schema)()?;
         // With a first schema of no size, every job that can use a roll has a class.
         let classes: Vec<_> =
@@ -108,13 +107,22 @@ impl Neighbours {
         let (needed, idle): (Vec<_>, _) =
             rolls.partition(|it| classes.iter().any(|class| class.is_counted_by(it)));
         let replaced = idle.into_iter().map(|it| it.id()).collect();
-        let mut with_it = self.clone();
-        with_it.retire(&replaced);
-        with_it.check_room(&roll).ok()?;
-        with_it.push(roll.clone());
-        let has_room = BTreeSet::from_iter(needed.iter().map(|it| &it.name)).len() < MAX_ROLLS
-            && (self.jobs.iter().any(|it| it.id() == job.id()) || with_it.check_room(job).is_ok());
-        has_room.then_some(Measuring { job: roll, replaced })
+        if BTreeSet::from_iter(needed.iter().map(|it| &it.name)).len() >= MAX_ROLLS {
+            return None;
+        }
+        let mut without = self.clone();
+        without.retire(&replaced);
+        let made = |epsilon| self.first_term(job, long.is_some(), |day| class.roll(long, day, epsilon));
+        let fits = |roll: &Arc<CheckedJob>| {
+            let mut with_it = without.clone();
+            with_it.push(roll.clone());
+            without.check_room(roll).is_ok()
+                && (self.jobs.iter().any(|it| it.id() == job.id()) || with_it.check_room(job).is_ok())
+        };
+        // A deployment that is nearly full may need several, so each then takes a quarter, with twice the noise.
+        let has_room_for_two = made(SQRT_2 * rolls::EPSILON).is_some_and(|it| fits(&it));
+        let job = made(if has_room_for_two { rolls::EPSILON } else { rolls::EPSILON / 2.0 }).filter(fits)?;
+        Some(Measuring { job, replaced })
     }
 
     /// `job`, if it is long and its roll can still begin with it.
@@ -182,7 +190,7 @@ impl Neighbours {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
+    use std::{fs, path::PathBuf};
 
     use super::*;
     use crate::engineers::create::prepare;
@@ -215,18 +223,24 @@ mod tests {
         [names(|it| rolls::demands(it).is_some()), names(|it| respondents::tells_apart(it, None))]
     }
 
+    /// Each with its name. They cost most if all start at the midnight of one day, `first`.
+    fn examples(first: Day) -> Vec<(String, String)> {
+        let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/jobs")).unwrap();
+        let options = format!("(start = '{}', epsilon", query::days::label(first));
+        let read = |path: PathBuf| {
+            let sql = fs::read_to_string(&path).unwrap().replace("(epsilon", &options);
+            (path.file_stem().unwrap().to_str().unwrap().into(), sql)
+        };
+        BTreeSet::from_iter(files.map(|it| it.unwrap().path())).into_iter().map(read).collect()
+    }
+
     #[test]
     fn the_examples_fit_with_their_rolls_through_two_renewals_of_those() {
-        let (mut all, folder) = (deployment(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/jobs"));
-        let files = BTreeSet::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()));
+        let mut all = deployment();
         for _ in 0..3 {
-            for path in &files {
-                let sql = fs::read_to_string(path).unwrap().replace(
-                    "(epsilon",
-                    &format!("(start = '{}', epsilon", query::days::label(all.now.plus(24).day())),
-                );
-                let job = create_from(&mut all, path.file_stem().unwrap().to_str().unwrap(), &sql);
-                assert!(all.class_of(&job).is_none_or(|class| all.has_roll(&job, &class)), "{path:?}");
+            for (name, sql) in examples(all.now.plus(24).day()) {
+                let job = create_from(&mut all, &name, &sql);
+                assert!(all.class_of(&job).is_none_or(|class| all.has_roll(&job, &class)), "{name}");
             }
             assert_eq!(measuring(&all)[0].iter().collect::<BTreeSet<_>>().len(), 2);
             (all.now, all.earliest) = (all.now.plus(28 * 24), all.earliest.plus(28 * 24));
@@ -242,6 +256,25 @@ mod tests {
             let now = all.now;
             all.jobs.retain(|it| it.slots.end > now);
         }
+    }
+
+    #[test]
+    fn the_examples_that_an_earlier_release_logged_leave_room_for_their_rolls() {
+        let (mut all, schema) = (deployment(), Schema::EXAMPLE.parse().unwrap());
+        let (first, mut jobs) = (all.now.plus(24).day(), Vec::new());
+        for (name, sql) in examples(first) {
+            let job = query::compile(&name, &sql, &schema, all.earliest).unwrap();
+            let is_served = jobs.iter().any(|it| respondents::serves(it, &job));
+            jobs.extend(respondents::job_for(&job, first, &schema).filter(|_| !is_served));
+            jobs.push(job);
+        }
+        jobs.push(coverage::job(NAME, first.slots().start, &schema));
+        jobs.into_iter().for_each(|it| all.push(prepare(it, &crate::keyless_trust()).unwrap().0));
+        for job in all.jobs.clone() {
+            let lacking = all.class_of(&job).filter(|class| !all.has_roll(&job, class));
+            lacking.into_iter().for_each(|class| all.push(all.roll_for(&job, &class).unwrap().job));
+        }
+        assert_eq!(measuring(&all)[0].len(), 2);
     }
 
     #[test]
