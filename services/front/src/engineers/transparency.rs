@@ -145,7 +145,7 @@ impl Shared {
                 .map(|(id, model)| PublishedModel { model: model.clone(), offered: offered(id) })
                 .collect(),
             jobs: jobs.iter().map(report).collect(),
-            share_free: self.neighbours(catalog).share_free(),
+            share_free: self.neighbours_in(catalog, Default::default()).share_free(),
         }
     }
 }
