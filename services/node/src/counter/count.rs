@@ -18,7 +18,8 @@ use super::{
     turns::Turn,
 };
 use crate::{
-    keys::{Build, Found, secure},
+    Node,
+    keys::{Build, Found, may_be_in_use, secure},
     node::Setback,
 };
 
@@ -51,7 +52,11 @@ struct Tally<'a> {
 /// Reads the slot's chains in the ledger's order, stores the checkpoint, and logs the closes.
 pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     let (node, &Count { shard, slot, ref keys, previous }) = (&turn.node, count);
-    let build = build_of(node, &keys[0]).await?;
+    // No node runs a build that phones refuse, and its slots must close all the same. The chains still have to show that they are empty.
+    let build = match build_of(node, &keys[0]).await {
+        Err(_) if !keys.iter().any(|key| is_in_use(node, key)) => None,
+        build => Some(build?),
+    };
     let _room = node.counter.counts.acquire().await?;
     let (asked, began) = (losses::Asked::now(node), Instant::now());
     let chains = match node.log.borrow().segments.contents(slot) {
@@ -64,7 +69,11 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     let secret_of = |key: &PublicKey| SealingKeyId::of_batches(key, slot.day());
     let mut secrets = BTreeMap::new();
     for key in keys {
-        secrets.insert(*key, secure(node, &build, secret_of(key)).await);
+        let found = match &build {
+            Some(build) => secure(node, build, secret_of(key)).await,
+            None => Ok(Found::LackedByAll),
+        };
+        secrets.insert(*key, found);
     }
 
     let mut tally = None;
@@ -82,26 +91,27 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
             };
             for section in batch.sections().iter().filter(|section| section.header.slot == slot) {
                 let key = section.header.key;
-                match secrets.get(&key) {
-                    None => continue,
-                    Some(Ok(Found::Held)) => {}
-                    Some(Ok(Found::LackedByAll)) => {
+                let Some(secret) = secrets.get(&key) else { continue };
+                let build = build.as_ref().ok_or("it does not run the build of a key that has uploads")?;
+                match secret {
+                    Ok(Found::Held) => {}
+                    Ok(Found::LackedByAll) => {
                         return losses::log(turn, asked, shard, lost(&[key]), "a key").await;
                     }
-                    Some(Err(why)) => return Err(why.to_string().into()),
+                    Err(why) => return Err(why.to_string().into()),
                 }
                 let tally = match &mut tally {
                     Some(tally) => tally,
-                    None => tally.insert(Tally::begin(turn, &build, count, &key).await?),
+                    None => tally.insert(Tally::begin(turn, build, count, &key).await?),
                 };
                 tally.add(section.clone()).await?;
             }
         }
     }
 
-    let (mark, first_uses) = match tally {
+    let (mark, first_uses, distinct) = match tally {
         Some(tally) => tally.finish(keys).await?,
-        None => (repeated_mark(turn, previous, &keys[0]).await?, BTreeMap::new()),
+        None => (repeated_mark(turn, previous, &keys[0]).await?, BTreeMap::new(), 0),
     };
     let close = |key: &PublicKey| -> Vec<Close> {
         let closing = match secrets[key] {
@@ -113,9 +123,20 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     };
     let (uploads, ms) = (first_uses.values().sum::<u64>(), began.elapsed().as_millis());
     tracing::info!(%shard, slot = slot.0, uploads, ms, "counted");
+    // Only a key with uploads is sure to be frozen, under the mark that tells this count from its rivals.
+    if let Some(key) = first_uses.keys().next() {
+        node.counter.second_uploads.note(close(key).remove(0), distinct.saturating_sub(uploads));
+    }
     // Commit point. Crash earlier: another node counts the same uploads, and these files are deleted.
     turn.close(shard, keys.iter().flat_map(close).collect()).await;
     Ok(())
+}
+
+fn is_in_use(node: &Node, key: &PublicKey) -> bool {
+    let (configuration, log) = (node.configuration.borrow().clone(), node.log.borrow());
+    log.catalog
+        .key(key)
+        .is_none_or(|(key, _)| may_be_in_use(&log.catalog, &configuration.document.endorsers, key))
 }
 
 /// The mark of a slot with no uploads. If it named a checkpoint that is gone, that loss would take this slot too.
@@ -195,10 +216,11 @@ impl<'a> Tally<'a> {
         Uncountable { shard: self.checkpoint.shard, slot: self.checkpoint.slot, why: why.to_string() }.into()
     }
 
-    /// Returns the checkpoint's mark, and how many uploads each key counted.
-    async fn finish(mut self, keys: &[PublicKey]) -> Result<(Hash, BTreeMap<PublicKey, u64>), Setback> {
+    /// Returns the checkpoint's mark, how many uploads each key counted, and how many different ones there were.
+    async fn finish(mut self, keys: &[PublicKey]) -> Result<(Hash, BTreeMap<PublicKey, u64>, u64), Setback> {
         self.count_waiting().await?;
         let pages = spawn_blocking(move || pages(self.digests)).await?;
-        Ok((self.checkpoint.finish(&self.state, keys, pages).await?, self.first_uses))
+        let distinct = pages.iter().map(|(_, page)| (page.len() / size_of::<Digest>()) as u64).sum();
+        Ok((self.checkpoint.finish(&self.state, keys, pages).await?, self.first_uses, distinct))
     }
 }
