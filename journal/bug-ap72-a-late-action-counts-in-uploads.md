@@ -20,3 +20,5 @@ With bounds the divisor is right, for 16% more noise on everything. But it is th
 A whole fix needs a kind of counter that is neither weighted nor paired, in the compiler, the notes and the front. We had no time for that.
 
 **Test.** `known_issue_ap72_…`, which is expected to fail.
+
+**Since then.** New jobs may not do arithmetic on `uploads` beside actions, and logged ones have the caveat `inflated_uploads`. `lib/query/tests/late.rs` checks the first, and `revision.rs` the second.

@@ -11,7 +11,7 @@ use crate::{
     expression::Table,
     parse::{Item, Statement, number, text},
     select::{Role, Selection, roles},
-    syntax::{applied, nodes, truth},
+    syntax::{applied, bare, nodes, truth},
 };
 
 const ORDERINGS: [&str; 5] = ["<", "<=", ">", ">=", "BETWEEN"];
@@ -44,8 +44,8 @@ pub(crate) fn check(statement: &Statement, table: Table<'_>) -> Result<()> {
     (0..items.len()).try_for_each(|at| checker.item(at).map(drop))?;
     statement.filter.iter().try_for_each(|test| checker.test(test, false))?;
     statement.having.iter().try_for_each(|test| checker.test(test, true))?;
-    let mut others = statement.groups.iter().chain(statement.order.iter().map(|it| &it.by));
-    others.try_for_each(|it| checker.type_of(it, true).map(drop))
+    statement.groups.iter().try_for_each(|it| checker.type_of(it, false).map(drop))?;
+    statement.order.iter().try_for_each(|it| checker.type_of(&it.by, true).map(drop))
 }
 
 /// Refuses a comparison of a comparison, whatever their types, unless parentheses show that it is meant.
@@ -153,6 +153,8 @@ impl Checker<'_> {
         };
         match function.name.to_string().to_uppercase().as_str() {
             "COUNTIF" => self.test(argument, false),
+            // As in `COUNT(CASE WHEN test THEN TRUE END)`.
+            "COUNT" if !is_test(bare(argument)) => self.type_of(argument, false).map(drop),
             "COUNT" => {
                 self.value(argument, false, "COUNT would count it whether or not it holds; use COUNTIF")
             }

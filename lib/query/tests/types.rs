@@ -125,7 +125,10 @@ fn an_aggregate_takes_a_test_only_by_countif_or_a_cast() {
     assert_refused("COUNT(*) > 5 AS many, 2 * many FROM taps", "many is a test");
     assert_refused("tries > 5 AS many, COUNT(*) FROM taps GROUP BY 1 HAVING many < 7", "many is a test");
     assert_refused("screen, COUNT(*) FROM taps GROUP BY 1 HAVING COUNT(*)", "is not a test");
-    assert_eq!(count("SUM(CAST(tries > 5 AS INT64)) FROM taps", &TAPS), 5);
+    for selected in ["SUM(CAST(tries > 5 AS INT64))", "COUNT(CASE WHEN tries > 5 THEN TRUE END)"] {
+        assert_eq!(count(&format!("{selected} FROM taps"), &TAPS), 5, "{selected}");
+    }
+    job("tries > 5 AS tries, COUNT(*) FROM taps GROUP BY tries > 5").unwrap();
     job("tries > 5 AS many, COUNT(*) FROM taps GROUP BY 1 HAVING many OR COUNT(*) > 9 ORDER BY NOT many")
         .unwrap();
 }

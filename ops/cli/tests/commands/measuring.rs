@@ -4,12 +4,17 @@ use std::fs;
 
 use deployment::{Options, Role};
 use front::api::JobState;
+use phone::Limits;
 use protocol::{Entry, Job, Slot, Slots};
-use query::{Schema, rolls::Class};
+use query::{
+    Schema,
+    rolls::{self, Class},
+};
 use question::Notes;
 
 use crate::{
     admission::{START, Stage},
+    lacks,
     running::{log, persist},
     site::eventually,
 };
@@ -176,4 +181,32 @@ async fn a_front_that_starts_gives_running_jobs_their_rolls_but_none_that_was_re
     }
     let all = persist(async || stage.api.jobs().await).await;
     assert_eq!(all.iter().filter(|it| it.name.starts_with("respondents")).count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_roll_gives_a_short_release_the_share_and_the_time_of_the_very_phones_that_answered_it() {
+    let (stage, mut last) = (lacks::start().await, None);
+    let counts = [("all", "COUNT(*)"), ("domain", "COUNT(*), COUNTIF(link_domain = 'example.com')")];
+    for (name, counts) in counts {
+        let options = "epsilon = 1, days = 1, releases = '6h'";
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) region, {counts} FROM warnings GROUP BY 1"
+        );
+        let job = query::compile(name, &sql, &schema(), START).unwrap();
+        let roll = rolls::lacking(&job, START.day(), &schema(), &[]).unwrap();
+        lacks::log(&stage, Job { name: format!("roll-{name}"), ..roll }).await;
+        last = Some(lacks::log(&stage, job).await);
+    }
+    // Each has run for twelve hours, and only iPhones name domains.
+    for platform in ["ios", "android"] {
+        let (noon, limits) = (START.plus(12), Limits::for_tests());
+        lacks::check_in_with(Schema::EXAMPLE, &stage, noon, last.unwrap(), limits, platform, &[1; 4]).await;
+    }
+    lacks::settle(&stage, START.plus(18), &["all", "domain"]).await;
+    for (name, phones) in [("all", 8.0), ("domain", 4.0)] {
+        let report = lacks::read(&stage, &format!("get {name} 3"));
+        assert_eq!(lacks::answered(&report), (phones as i64, [phones / 8.0; 2], phones < 8.0), "{name}");
+        let phone_days = report.rows[0].divisor.map(|it| it.value);
+        assert_eq!(phone_days, (name == "all").then_some(phones / 2.0), "{report:?}");
+    }
 }
