@@ -37,7 +37,7 @@ pub struct Context {
 #[derive(Default)]
 pub struct Logged {
     pub(super) context: Context,
-    /// `None` if its share is not measured.
+    /// `None` if its job is one of those that measure.
     pub(super) asked: Option<Asked>,
     /// One for each day that the release touches.
     pub(super) parts: Vec<Part>,
@@ -77,7 +77,7 @@ impl Logged {
             ..Coverage::default()
         };
         let context = Context { hours_missed: missed.len() as u32, caveats, can_answer: None, coverage };
-        if !coverage::needs_newer_sdk(job) && !Caveat::can_be_whole(job) {
+        if coverage::is_measuring(job) {
             return Self { context, ..Self::default() };
         }
         let (asked, sources) = (Asked::by(catalog, job, schema), Sources::of_coverage(catalog, slots));
@@ -128,6 +128,12 @@ impl Logged {
         }
         let coverage = &mut context.coverage;
         (coverage.answers, coverage.censuses) = (Answers::sum(&answers), censuses.unwrap_or_default());
+
+        // Its counts are lower bounds whoever answered, so it waits for nothing, and states its share once that is known.
+        if !coverage::needs_newer_sdk(job) && !Caveat::can_be_whole(job) {
+            coverage.answers = std::mem::take(&mut coverage.answers).only_stated();
+            return context;
+        }
 
         let census = |part: &Part| part.census().and_then(|it| Some((it.census(releases)?, it.uploads)));
         context.can_answer = least(parts.iter().map(|it| census(it).and_then(|it| it.0.share(it.1))));
@@ -246,11 +252,14 @@ fn extra_hours(catalog: &Catalog, slots: Slots) -> f64 {
     if mean.abs() > backlog::NOTABLE_HOURS { mean } else { 0.0 }
 }
 
-/// Those of `slots` that some group has lost.
+/// Those of `slots` that some group has lost. Nodes log a key's losses one slot at a time, and may release later days meanwhile,
+/// so the open slots of a key that has lost one count too.
 fn lost_slots(catalog: &Catalog, slots: Slots) -> BTreeSet<Slot> {
-    let keys = catalog.keys().filter(|key| key.slots.overlaps(slots));
-    let all = keys.flat_map(|key| key.slots.within(slots).iter().map(move |slot| (key, slot)));
-    all.filter(|(key, slot)| catalog.closing(&key.public, *slot) == Some(Closing::Lost))
-        .map(|it| it.1)
-        .collect()
+    let mut lost = BTreeSet::new();
+    for key in catalog.keys().filter(|key| key.slots.overlaps(slots)) {
+        let closing = |slot: &Slot| catalog.closing(&key.public, *slot);
+        let since = key.slots.iter().skip_while(|it| closing(it) != Some(Closing::Lost));
+        lost.extend(since.filter(|it| matches!(closing(it), Some(Closing::Lost) | None)));
+    }
+    lost
 }
