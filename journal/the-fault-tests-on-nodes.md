@@ -24,6 +24,8 @@ For the lost key, closing its coming slots as unused was the other option. It le
 | `…_answer_too_slowly_for_any_receipt` | Keepers that take 4.3 s stopped Raft's receipts, but nodes wait 6 s, and saved the upload | They take 7 s. Every assertion stands |
 | Three of V8 and OP86 | They expected faults, or words, that only Raft has | Each demands what nodes do: receipts go on, the wait is named, and the release is whole |
 
+One race was found by reading. Tests take a node's `log_size` to mean that an entry has had its effect, but its enclaves read the log a moment after it does. It is now the least of them all.
+
 ## A release was published again for ever
 With two triples and brief outages of one, 22 of 300 releases were still being published 25 s later. A draft had gone to the other triple, and its numbers to the shard's own. A store keeps a draft, and its task, until it has the numbers.
 

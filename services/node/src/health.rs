@@ -101,7 +101,7 @@ pub(crate) async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "node": node.config.id,
         "measurement": node.current_build(),
         "builds": node.keys.measurements(),
-        "log_size": position.size(),
+        "log_size": node.keys.entries_read().fold(position.size(), u64::min),
         "witnessed_time": position.time(),
         "uploads_lately": node.intake.uploads_lately(),
         "lacks": node.lacks(),

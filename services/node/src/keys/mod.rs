@@ -122,6 +122,11 @@ impl Keys {
         self.running().iter().filter(|it| *it.log_size.borrow() > 0).map(|it| it.measurement).collect()
     }
 
+    /// How far each of those has read the log. An entry has its effect on uploads only then.
+    pub fn entries_read(&self) -> impl Iterator<Item = u64> {
+        self.running().into_iter().map(|it| *it.log_size.borrow()).filter(|read| *read > 0)
+    }
+
     /// What keeps it from doing its whole part, in words that follow "it waits for".
     pub fn lacks(&self) -> Option<String> {
         let lacks = |needed: &Hash| match self.build(*needed) {
