@@ -28,6 +28,7 @@ The test `k22c_a_power_cut_that_spares_two_witnesses_` failed in one run of two 
 **Checks.** The random schedules demand that a seal which only keepers vouch for holds every saved batch, whatever was forgotten. Four written orders of steps cover the rest.
 The exhaustive search has no lineage, since catching up multiplies its states. There a sealer's first call to each unheard keeper times out, so that it still tries every order that it did.
 
+Four wrong variants were planted, and each was caught: any keeper descends, one source will do, a descendant is not asked again, and the sealer does not wait. The schedules catch the first by themselves.
 All 10,120 schedules pass. In 1,351 seals, three named processes had ended and keepers still vouched. With a real clock, the case at the top of this page now marks nothing.
 The two seeds that leave a sealer many batches to copy no longer do, since the calls have changed. They are still among the 10,000, and 2643 and 5580 take their place.
 
