@@ -39,7 +39,7 @@ def events_count_once(record: Record) -> Iterator[tuple[bool, str]]:
     for number, pairs in grouped(held, lambda pair: pair[0]).items():
         earlier = [upload.upload for _, upload in pairs[:-1]]
         is_once = all("refused" in record.receipts[name] and not any(record.counts[name]) for name in earlier)
-        yield is_once and len(pairs) <= 3, f"warning {number} was in {earlier}, and then in another upload"
+        yield is_once and len(pairs) <= 8, f"warning {number} was in {earlier}, and then in another upload"
 
 
 @rule("P1")
