@@ -28,7 +28,7 @@ Seven orders of closes are each judged with and without the second count. `outsi
 ## What changed in `promises/`
 | Check | The earlier port | Now |
 |---|---|---|
-| `well` | Asked nothing of a dead node's mates | Unchanged: each must serve, and be ready if it ever was |
+| `well` | Asked nothing of a dead node's mates | Each must serve, and be ready if it ever was. That now holds for proposers too: *gone-for-good* had demanded that one is ready beside a dead mate, which it rightly no longer is |
 | No `saved` while two keepers are out | Passed over any retry that was late by the clock | Passes over it only if its slot's close is in the log |
 | *ledger-restores* | Ran only on Raft | Runs on both, with each one's numbers for its groups |
 | *clocks* | Was expected to stall twice | Has no such excuse |

@@ -4,13 +4,15 @@ use std::{collections::BTreeSet, fs, io, ops::Range, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use checker::history::{Answer, Event, Fault, Undone, read};
+use protocol::{Entry, Hash};
 
 use crate::faults::{Peers, Record};
 
 /// Fails if the history at `path`, whose times count from `began`, breaks a promise. Returns how many receipts a later
 /// build gave.
 ///
-/// Receipts that came in the time `unmarked` promise nothing, since everyone who knew of them may have forgotten.
+/// Everyone who knew of the receipts that came in the time `unmarked` may have forgotten them. So those promise nothing, if the
+/// log calls their slots unverified.
 pub fn judge(
     path: &str,
     faults: &[Record],
@@ -20,9 +22,11 @@ pub fn judge(
     let history = fs::read(path).context("the fleet left no history")?;
     String::from_utf8_lossy(&history).lines().for_each(|line| tracing::debug!(target: "history", "{line}"));
     let mut events = read(&history[..]).collect::<io::Result<Vec<_>>>()?;
+    let unverified = in_unverified_slots(&events);
     for event in &mut events {
         if let (Event::Attempt(attempt), Some(unmarked)) = (event, &unmarked)
             && attempt.answer == Answer::Saved
+            && unverified.contains(&attempt.serial)
             && unmarked.start <= began + Duration::from_millis(attempt.done_ms)
             && began + Duration::from_millis(attempt.sent_ms) <= unmarked.end
         {
@@ -57,6 +61,20 @@ pub fn judge(
     };
     ensure!(judgement.gaps.iter().all(is_excused), "{}", judgement.gaps.join("; "));
     Ok(by_a_later_build)
+}
+
+/// The serial numbers of the uploads whose releases tell readers that they may be short.
+fn in_unverified_slots(events: &[Event]) -> BTreeSet<u64> {
+    let (mut logged, mut uploads) = (BTreeSet::new(), Vec::new());
+    for event in events {
+        match event {
+            Event::Entry(entry) => _ = logged.insert(&entry.id),
+            Event::Sealed(upload) => uploads.push(upload),
+            _ => {}
+        }
+    }
+    let mark = |slot| Entry::Nonce(Hash::of(format!("tally unverified slot {slot}\n").as_bytes())).id();
+    uploads.iter().filter(|it| logged.contains(&mark(it.slot).to_string())).map(|it| it.serial).collect()
 }
 
 fn receipts_of_a_later_build(events: &[Event]) -> usize {
