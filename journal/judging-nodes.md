@@ -40,3 +40,5 @@ By reading, a count asked for 64 batches at once, each on a connection of its ow
 A count now begins with one batch, asks for twice as many as came, and goes back to one after a failure. That costs six more round trips for each segment that is read.
 
 With that change both tours passed on the same four cores, at about the same load of 85, though with fewer simulations beside them. So one run each does not show how much it gained. The nodes still kept about 8,000 sockets, counting the proxies' ends, and the cause of that was not traced.
+
+A later tour, at a load of 76 to 330, again did not recover within its three minutes. Its proxies lagged by a second, so it was starved, but nodes ask more of that one thread than Raft did. The tour needs the quiet cores that CI gives it.
