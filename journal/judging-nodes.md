@@ -28,7 +28,7 @@ Seven orders of closes are each judged with and without the second count. `outsi
 ## What changed in `promises/`
 | Check | The earlier port | Now |
 |---|---|---|
-| `well` | Asked nothing of a dead node's mates | Unchanged: each must serve, and be ready if it ever was |
+| `well` | Asked nothing of a dead node's mates | Each must serve, and be ready if it ever was. That now holds for proposers too: *gone-for-good* had demanded that one is ready beside a dead mate, which it rightly no longer is |
 | No `saved` while two keepers are out | Passed over any retry that was late by the clock | Passes over it only if its slot's close is in the log |
 | *ledger-restores* | Ran only on Raft | Runs on both, with each one's numbers for its groups |
 | *clocks* | Was expected to stall twice | Has no such excuse |
@@ -40,3 +40,5 @@ By reading, a count asked for 64 batches at once, each on a connection of its ow
 A count now begins with one batch, asks for twice as many as came, and goes back to one after a failure. That costs six more round trips for each segment that is read.
 
 With that change both tours passed on the same four cores, at about the same load of 85, though with fewer simulations beside them. So one run each does not show how much it gained. The nodes still kept about 8,000 sockets, counting the proxies' ends, and the cause of that was not traced.
+
+A later tour, at a load of 76 to 330, again did not recover within its three minutes. Its proxies lagged by a second, so it was starved, but nodes ask more of that one thread than Raft did. The tour needs the quiet cores that CI gives it.
