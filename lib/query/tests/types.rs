@@ -125,7 +125,10 @@ fn an_aggregate_takes_a_test_only_by_countif_or_a_cast() {
     assert_refused("COUNT(*) > 5 AS many, 2 * many FROM taps", "many is a test");
     assert_refused("tries > 5 AS many, COUNT(*) FROM taps GROUP BY 1 HAVING many < 7", "many is a test");
     assert_refused("screen, COUNT(*) FROM taps GROUP BY 1 HAVING COUNT(*)", "is not a test");
-    assert_eq!(count("SUM(CAST(tries > 5 AS INT64)) FROM taps", &TAPS), 5);
+    for selected in ["SUM(CAST(tries > 5 AS INT64))", "COUNT(CASE WHEN tries > 5 THEN TRUE END)"] {
+        assert_eq!(count(&format!("{selected} FROM taps"), &TAPS), 5, "{selected}");
+    }
+    job("tries > 5 AS tries, COUNT(*) FROM taps GROUP BY tries > 5").unwrap();
     job("tries > 5 AS many, COUNT(*) FROM taps GROUP BY 1 HAVING many OR COUNT(*) > 9 ORDER BY NOT many")
         .unwrap();
 }
@@ -192,5 +195,12 @@ fn comparisons_see_an_integer_beyond_its_range_and_functions_take_the_nearest_en
     let job = job("AVG(ms), COUNTIF(tries > 3 AND screen LIKE 'c%') FROM taps").unwrap();
     let plan = plan(&job, &SCHEMA.parse().unwrap(), &Default::default()).unwrap();
     assert_eq!(plan.limits, [("ms".into(), (0, 20_000))].into());
-    assert!(plan.to_string().contains("beyond 0 to 20000 as the nearest end"), "{plan}");
+    assert!(plan.to_string().contains("ms beyond 0 to 20000"), "{plan}");
+}
+
+#[test]
+#[should_panic(expected = "it is in no cohort")]
+fn known_issue_an87_a_job_that_groups_by_an_integer_counts_one_beyond_its_range() {
+    let counted = count("tries, COUNT(*) FROM taps GROUP BY 1", &[("chat", 21, 40)]);
+    assert_eq!(counted, 1, "it is in no cohort");
 }
