@@ -17,7 +17,7 @@ pub(super) struct Chain {
     slot: Slot,
     tip: Option<Vote>,
     ahead: VecDeque<Batch>,
-    /// How many to fetch next: twice as many as came last time. Each may cost a handshake with every store, so stores that
+    /// How many to fetch next: twice as many as came last time. Each may cost a handshake, so stores that
     /// are too busy to answer must not be asked for as many again.
     window: usize,
 }
@@ -34,10 +34,10 @@ impl Chain {
         Self { segment, slot, tip: Some(seal), ahead: VecDeque::new(), window: 1 }
     }
 
-    /// `fetch` gives `None` if no store has that batch.
+    /// `fetch` gives `None` if no store has that batch. It is also told whether that is only a guess, for which it may ask just one.
     pub async fn next<F: Future<Output = Result<Option<Batch>, Setback>>>(
         &mut self,
-        fetch: impl Fn(BatchName) -> F,
+        fetch: impl Fn(BatchName, bool) -> F,
     ) -> Result<Link, Setback> {
         // A segment's first batch is empty, and an end gives the highest slot so far.
         let may_hold_more = |tip: &Vote| tip.end.length > 1 && tip.end.slot >= self.slot.0.into();
@@ -47,7 +47,7 @@ impl Chain {
             // All but the first are guesses, which are wrong where the chain passes to an earlier ballot.
             let window = std::mem::replace(&mut self.window, 1);
             let names = (1..=wanted.index).rev().take(window).map(|index| BatchName { index, ..wanted });
-            let mut batches = stream::iter(names).map(fetch).buffered(window);
+            let mut batches = stream::iter(names).map(|name| fetch(name, name != wanted)).buffered(window);
             let Some(first) = batches.next().await.transpose()?.flatten() else { return Ok(Link::Missing) };
             let mut previous = first.previous();
             self.ahead = [first].into();

@@ -80,7 +80,8 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     for (open, seal) in &chains {
         let mut chain = Chain::new(open.segment, *seal, slot);
         loop {
-            let batch = match chain.next(|name| turn.stores().batch(open, name)).await {
+            let batch = match chain.next(|name, is_a_guess| turn.stores().batch(open, name, is_a_guess)).await
+            {
                 Ok(Link::Batch(batch)) => batch,
                 Ok(Link::End) => break,
                 Ok(Link::Missing) => return losses::log(turn, asked, shard, lost(keys), "a batch").await,

@@ -91,14 +91,29 @@ impl Stores<'_> {
     }
 
     /// The batch of that name. It must still be checked against its chain.
-    pub async fn batch(self, open: &Open, name: BatchName) -> Result<Option<Batch>, Setback> {
+    ///
+    /// A guess is asked of one store alone, the last that was of use. To hedge them all would bury stores that are only busy.
+    pub async fn batch(
+        self,
+        open: &Open,
+        name: BatchName,
+        is_a_guess: bool,
+    ) -> Result<Option<Batch>, Setback> {
         let get = |store: AnyStore| async move {
             match store.get_batch(name).await?.map(Batch::decode) {
                 Some(Err(newer @ BatchError::Newer(_))) => Err(newer.into()),
                 batch => Ok(batch.and_then(Result::ok).filter(|batch| batch.name() == name)),
             }
         };
-        self.first(open.stores.clone(), get).await
+        if !is_a_guess {
+            return self.first(open.stores.clone(), get).await;
+        }
+        let last = NodeId(self.node.counter.last_source.load(Relaxed));
+        let source = open.stores.contains(&last).then_some(last);
+        match source.or_else(|| self.in_order(open.stores.clone()).first().copied()) {
+            Some(source) => get(self.store(source)?).await,
+            None => Ok(None),
+        }
     }
 
     pub fn store(self, id: NodeId) -> Result<AnyStore, Setback> {

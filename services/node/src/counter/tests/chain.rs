@@ -22,7 +22,7 @@ fn chain(batches: impl IntoIterator<Item = (u64, u32)>) -> Vec<Batch> {
 /// What is read for `slot`, in the order written, or `None` if a batch is missing.
 async fn read(stored: &[Batch], seal: &Batch, slot: u32) -> Result<Option<Vec<Batch>>, String> {
     let (mut chain, mut read) = (Chain::new(SEGMENT, seal.tip(), Slot(slot)), Vec::new());
-    let fetch = |name: BatchName| async move { Ok(stored.iter().find(|it| it.name() == name).cloned()) };
+    let fetch = |name: BatchName, _| async move { Ok(stored.iter().find(|it| it.name() == name).cloned()) };
     loop {
         match chain.next(fetch).await.map_err(|why| why.to_string())? {
             Link::Batch(batch) => read.insert(0, *batch),
@@ -62,7 +62,8 @@ async fn stores_that_fail_are_asked_for_one_batch_until_they_answer() {
     let mut chain = Chain::new(SEGMENT, stored[300].tip(), Slot(5));
     let mut calls_for_the_next = async |is_answered: bool| {
         let (calls, stored) = (&Cell::new(0), &stored);
-        let fetch = |name: BatchName| async move {
+        let fetch = |name: BatchName, is_a_guess| async move {
+            assert_eq!(is_a_guess, calls.get() > 0);
             calls.set(calls.get() + 1);
             tokio::task::yield_now().await;
             is_answered.then(|| stored.iter().find(|it| it.name() == name).cloned()).ok_or("too slow".into())
