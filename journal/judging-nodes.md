@@ -39,6 +39,13 @@ On four cores that it shared with eight simulations and a compiler, the tour nev
 By reading, a count asked for 64 batches at once, each on a connection of its own, and asked one more node for each every 250 ms. After a timeout it began again with 64. The harness makes handshakes dear, since one thread of Python ends them all, but a starved node would do the same.
 A count now begins with one batch, asks for twice as many as came, and goes back to one after a failure. That costs six more round trips for each segment that is read.
 
-With that change both tours passed on the same four cores, at about the same load of 85, though with fewer simulations beside them. So one run each does not show how much it gained. The nodes still kept about 8,000 sockets, counting the proxies' ends, and the cause of that was not traced.
+That was not enough. Both tours passed once, and we took the fault for mended. But the window still grew to 64 while reads were slow and had not yet timed out, and each of those was asked of all nine nodes.
+So only the batch that a count needs is now hedged. A guess goes to the one store that last answered.
 
-A later tour, at a load of 76 to 330, again did not recover within its three minutes. Its proxies lagged by a second, so it was starved, but nodes ask more of that one thread than Raft did. The tour needs the quiet cores that CI gives it.
+| Reading ahead | The first tour, on four cores of a shared machine | Sockets, with the proxies' ends |
+|---|---|---|
+| 64 at once, all hedged | Never recovered, at a load of 75 | 23,000 |
+| A window, all hedged | Passed in 240 s at a load of 85. Never recovered at 76 to 330, or at 60 | 8,000, and 24,000 when it stuck |
+| **A window, and no guess is hedged** | Passed in 138 s, at a load of 60 | At most 5,600, looking every ten seconds |
+
+These are single runs. Any node may still take up a task whose owner answers late, and a call that finds no idle connection still opens one, with no limit.
