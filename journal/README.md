@@ -80,6 +80,7 @@ Where a later decision replaced part of a page, this index says so.
 - [The ledger reads blobs from its checkpoint](blobs-on-disk.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
 
 ## Replication, recovery and loss
+- [Where nodes seemed worse than Raft](where-nodes-seemed-worse.md)
 - [The bridge from Raft to nodes](the-bridge.md)
 - [Sealers accept lineage](sealers-accept-lineage.md)
 - [How a store keeps batches](the-store.md)
@@ -103,6 +104,9 @@ Where a later decision replaced part of a page, this index says so.
 - [One rollback costs slots once](one-rollback-costs-slots-once.md)
 
 ## Jobs and their answers
+- [The share that answered](the-share-that-answered.md)
+- [Tests are not numbers, and text is not a column](tests-are-not-numbers.md)
+- [Rolls, and the schema that a job needs](rolls.md)
 - [What the console implied](what-the-console-implied.md)
 - [One line for each release, and denominators in names](one-line-and-named-denominators.md)
 - [Jobs in SQL](jobs-in-sql.md)
@@ -156,6 +160,7 @@ Where a later decision replaced part of a page, this index says so.
 - [A newcomer's first hour](a-newcomers-first-hour.md)
 
 ## Testing
+- [The commands, the demo and the fleet on nodes](the-commands-on-nodes.md)
 - [What a seed's run depends on](what-a-seed-depends-on.md)
 - [Three lanes of tests](three-lanes.md)
 - [What the attacks and accidents found on nodes](the-fault-tests-on-nodes.md)
