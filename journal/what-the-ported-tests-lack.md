@@ -1,0 +1,72 @@
+# What the ported tests lack
+
+Raft's tests go when Raft does, and no fault that can befall nodes may lose its test or an assertion by that. So the two sets were compared at `10a1a936`, by a model that had ported none of them.
+This was done by reading alone. Nothing was run, so "would fail" below is an inference.
+
+`attacks` has 154 tests and `accidents` 97. Their ports have 146 and 104. Files of the same name were compared line by line. For each test or assertion that was left over, a counterpart was sought in `nodes`, the model checks, the simulator's rounds and the crates' own tests.
+
+**Raft cannot go yet: there are 18 gaps.** None is known to hide a fault of the nodes.
+
+## To be ported before Raft goes
+| | Only on Raft | How it befalls nodes, and what is missing |
+|---|---|---|
+| | **Checks** | |
+| 1 | `tools/check-oblivious` runs `--test attacks` | The shipped binary is never run under Valgrind as a node. `attacks_on_nodes::shipped_build` is written, but ignored, and nothing names it |
+| 2 | The library's taint check of two groups | `check_a_node` has one shard. It never gives or takes a partial, and lacks the checks that opened records, partials and noise are marked |
+| 3 | The planted bugs `no-deduplication`, `noise-redrawn`, `old-vote-resumed`, `receipt-one-sync-early` and `loss-reported-twice` | **`make planted-bugs` would miss these five today.** They patch code that only Raft runs, but their workload or test now plays nodes. They need `--core raft` now, and twins for nodes later |
+| 4 | Other planted bugs that prove the attacks and accidents | 69 of 197 patch Raft's code. Among those whose fault nodes share are both `grace-runs-`, `unlogged-chip-drafts`, `release-not-given-back` and `metric-counts-empty-records`. `ids-of-64-bits` and `overfull-release-given-up` patch shared code, but name tests of `aggregator-host`. Others name seeds with `--core raft` |
+| 5 | `accidents::planted` | Nothing else keeps the patches from going stale. It only has to move |
+| 6 | `make long-accidents` | It names `--test accidents`, so the nodes' test of twenty minutes is never run |
+| | **Tests** | |
+| 7 | `f13_a_restore_to_before_a_wipe_is_reported_although_no_witness_remembers` | All disks are wiped, an upload is saved under a new key, two disks go back to before the wipe, and the keepers forget. No written test on nodes has that order |
+| 8 | `f13_batches_that_were_never_committed_do_not_hide_a_rollback` | A writer that is cut off stores batches with no vote, and its peers' disks then go back. Only the model check has such orders |
+| 9 | `…_gives_the_ledger_no_new_key` and `…_gives_up_nothing_of_the_later_copy` | One of two copies draws a key that the other lacks. The ports' copies differ in batches, and never in keys |
+| 10 | The four that refill an empty register from an old copy, a first start, a replica that is behind, or a late write | Keepers refill from each other, and the model check covers that. But no real writer wakes, or has its votes replayed, beside two wiped keepers and before a restore |
+| 11 | `f13_a_group_does_not_wait_for_a_witness_whose_address_is_none` | Keepers are tested with a vacant seat. No test puts one in a node's file, wipes two keepers, and demands receipts and a whole hour |
+| 12 | In `nodes::draining`: both `rs16_`, `nd51_`, `op14_` and `known_issue_jo8_`. Also `rs40_` | Despite their folder, `two_groups` makes two Raft groups. A triple too can die around its drain, and a node's token can be used to close another shard's hour |
+| 13 | In `promises/run`: `j2-group-is-removed`, `j2-control`, `j3-`, `j4-`, `j6-` and `upgrade-without-a-machine` | Nodes make no successors, but a shard can be added, drained and removed, and a machine can be gone during an upgrade. The first five have Rust tests on nodes, without the clients' record. None was found for the last |
+| 14 | `a_raft_replica_of_another_build_pages` | A node that cannot keep the right build has a wrong one, as `run_mole` shows. Nothing demands that this pages |
+| | **Assertions** | |
+| 15 | `a_group_that_is_down_holds_up_only_its_own_phones`, and its twin that encapsulates | They demanded that none of 40 views be refused amid 3,750 phones' retries. The port tries until it has receipts, and its flood is never encapsulated |
+| 16 | `leaks::p7_…` compared lists of sizes, and nearly all log lines | The port compares sets, so a secret may change the **number** of files or entries unseen. It also drops all lines of six targets, such as `node::writing`, and the status's `problems` |
+| 17 | `…_cannot_fetch_its_keys_stops_nothing_at_midnight` demanded that the group never stall | The port has no such demand, so a stall of up to two minutes passes |
+| 18 | `f11_…_disk_fills_…` had a write fail for lack of room, amid receipts | The port restarts the node with a huge reserve, so no write fails. The store's tests, the simulator and `full_disks_page` have real failures, but none then makes that disk the only copy |
+
+Some paths must also change. `nodes` takes `stage.rs` and `tap.rs` from `accidents`, and several of its tests of nodes begin with a Raft group, such as `op5_`, `op12_`, `op13_` and those on `with_its_only_triple_finished`.
+`SECURITY.md`, the threat model, the enclave's `measured.rs` and the control of D26 name Raft's tests or Raft.
+
+## What needs no port
+| Raft's test or assertion | Why |
+|---|---|
+| A late close that calls slots unused | A node closes only a finished slot, after reading its batches. `a_slow_counter_cannot_log_the_loss_` has the like for a late loss |
+| A shut-out copy's watermarks, its old word from the witnesses, and its last witness | Each copy writes its own segments. `f13_an_earlier_copy_…`, `f13_what_a_running_copy_…` and `f15_` have the fault |
+| A new group that waits for the ledger to call it new | Nodes have no such step |
+| A clone's disk is refused, and its hour is lost | Nodes count what either clone saved, and the ports demand that |
+| A watermark that is cleared and not stored | `no_receipt_leaves_until_two_stores_and_three_keepers_have_synced` |
+| `k5_` with the third disk declared lost, and the second half of `r4b_` | `a_missing_batch_is_awaited_…` and `v8_a_release_waits_…` |
+| `wrong_group`, a made-up watermark, and a key reached by many routes | Any node takes any shard. Both `a48_` tests, `f13_an_address_…` and the register's `liars` have the rest |
+| A group that is late at midnight is left out | Any triple draws any shard's key, and the port demands that none is left out |
+| A killed leader is noticed, votes are lost, and cold starts wait | Nodes have no election. `bars` demands receipts under each single fault |
+| A loser's or a wiped group's loss is logged at once | Nodes log a loss when they count. The ports demand the same releases |
+| The rest of `mishaps::raft` and `fleet::raft`, the mark of a lost machine, a rebuilt binary, and a witness's watermarks | Each is about successors, or has a twin on nodes |
+
+Three ports expect another answer, because nodes give one. A spent token is told `saved`. A retry for a released hour gets no verdict once its list is lost. And a bare upload that is sent again is left out of what the relay's test compares.
+
+## Changed tests
+Each was compared with `259f7c71`, or with its first port at `e2b93175`.
+
+| Test | As strict? | Why |
+|---|---|---|
+| Seeds 2643 and 5580, for 4202 and 5981 | Yes | The test still fails if a seed has no long copying, and every schedule has a new demand. The old seeds remain in `make model-check`, which is not part of CI |
+| `calls_or_timeouts` | Yes | A call that times out is replaced by its retry, which may be answered at any time, so the search keeps its orders. It never reaches lineage or the wait for keepers. Only the schedules and four stories do |
+| `spent-token/saved` | Yes, for counting | The judge excuses only a second use at the same shard on the same day. It demands that exactly one of the two counts. The refusal itself is gone, which is D26 |
+| Two wiped nodes "lose windows or count everything" | Not alone | It accepts a loss even if the third disk has everything. With `f12_two_wiped_disks_lose_nothing_that_the_third_has` and `a_missing_batch_…` it is as strict, and the judge still fails any short release |
+| `a56_`, `a36_`, V8, OP86, and keepers that take 7 s | Yes | Every refusal stands. `a36_` also demands the release, V8 and OP86 demand what they had only wished for, and 7 s is past the nodes' wait of 6 s |
+| `effort.rs` | Nearly | It has the same depth and the same refusal, but no `COALESCE` under the range. `COALESCE(IF(#, 1, 0), 0)` would be well typed, and keep that |
+| `sums::tests::fleets`, with `shares` | **No** | A count with no mark had to hold the whole fleet's events. Now it need hold only those of the phones that answered. `shares` judges by the whole fleet only if the absent are spread over all cohorts, and has no sums, days, quotients or arithmetic. The floor on marked counts is gone, and the floor on unmarked ones is higher |
+| `an80_` | **No** | Half of the phones skip the job. It demanded "at least 3". It now demands a share of exactly 100% and a count that is not partial, with the caveat `unmeasured`. So it accepts an interval that excludes the truth |
+| The rest of `respondents` | Mostly | Shares are exact, and upper ends must reach the whole count, which is more. In `an72_`, an hour that half skipped has lost its mark |
+| `lacks` | Mostly | Likewise. The long job has lost its mark and its assertion on caveats. `…_keeps_its_share_…` has a count of 0, so its upper end is not tested |
+| `defaults` | **No** | The test of version 0.1's phones demanded a mark. It now demands only a low end under the true share, which 0 would meet. The sum no longer checks its row's name or its uploads |
+
+The three that are less strict follow [a promise that was narrowed on purpose](the-share-that-answered.md#what-is-given-up). They test the new promise fairly, but they are no evidence for the old one.
