@@ -100,3 +100,5 @@ The round `hasty-restore` takes that disk at the instant when the first store is
 Waiting for every mate before copying any would be shorter. But a node that restarts beside a dead mate would then never repair itself from the live one. So it copies at once, and again when the last mate has answered.
 
 The optimised profile was left behind. It saves about 30% of a campaign, but costs a second build, and its seeds do not replay in the `dev` build that a debugger wants.
+
+At `a2f7b9e4`, which has that fix and the new rule for sealing, seeds 1 to 479 and 901 to 2,000 all passed.

@@ -328,7 +328,7 @@ def a_second_draw_is_blamed_on_a_group_with_no_part_in_it(f):
 
 @breaks("a-token-counts-once")
 def a_spent_token_counts_and_a_later_disaster_is_blamed(f):
-    spent = f.one("sealed", kind="spent-token")
+    spent = f.good.uploads[beaten(f)]
     f.recount(spent.upload, 1)
     disaster(f, "aggregator", "group")
     fault = f.one("fault", action="old", role="aggregator")
