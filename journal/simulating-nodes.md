@@ -101,4 +101,4 @@ Waiting for every mate before copying any would be shorter. But a node that rest
 
 The optimised profile was left behind. It saves about 30% of a campaign, but costs a second build, and its seeds do not replay in the `dev` build that a debugger wants.
 
-At `a2f7b9e4`, which has that fix and the new rule for sealing, seeds 1 to 479 and 901 to 2,000 all passed.
+At `a2f7b9e4`, which has that fix and the new rule for sealing, seeds 1 to 2,000 all passed. The last change to [reading ahead](judging-nodes.md#what-the-first-tour-found) came after them.
