@@ -160,6 +160,7 @@ Where a later decision replaced part of a page, this index says so.
 - [A newcomer's first hour](a-newcomers-first-hour.md)
 
 ## Testing
+- [What the ported tests lack](what-the-ported-tests-lack.md)
 - [The commands, the demo and the fleet on nodes](the-commands-on-nodes.md)
 - [What a seed's run depends on](what-a-seed-depends-on.md)
 - [Three lanes of tests](three-lanes.md)

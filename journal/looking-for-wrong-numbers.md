@@ -1,0 +1,84 @@
+# Looking for wrong numbers
+
+## The problem
+The share that answered, rolls, named denominators and integers beyond their range were new, and only their authors' inputs had met them. So we read the manual as an analyst would, and tried to get a wrong number, a missing mark or a false one.
+The programs were debug builds of `27793497`. Each figure is from one run. Causes come from reading the code, and no fix was tried.
+The known issues list findings 1 to 4 as AN90 to AN93, 5 and 6 as AN94, and the false marks as AN95. None has a test yet.
+
+## What was tried
+| | |
+|---|---|
+| Clusters | Two of three nodes, one after the other, on a test clock. They took about 350,000 and 180,000 uploads from the reference phone, over seven and nine days |
+| Fleets | Regions of unequal size. A warning on 30% of phones, and on 60% in BR, so the true rates are 300 and 600. Each upload covers 24 hours. There was an empty period, one of 500 check-ins, and an empty day |
+| Who skipped | The driver left out a job's cells for apps that lack a column which it reads, and for phones with domains off. The real SDK's skipping was not tested |
+| Jobs | Six-hourly and daily, by region, `ROLLUP`, domains, `event_date`, `check_ins`, a day from noon, and aliases to and from `region`. The schema gained a column, and later a region |
+| Formats | The table, JSON, JSON Lines, CSV and Prometheus. Not Parquet or the console |
+| The Python SDK | Four phones with integers beyond their ranges, against 39 tests, eight groupings, and sums, averages and a percentile. Tests were compared with SQLite, or by hand |
+| `tally job try` | Over 80 queries that mix tests and numbers or quote columns, and 55 event files and folders |
+
+## Wrong numbers
+
+### 1. A region's phone-days do not fall when its phones skip the job
+The guide admits that intervals miss absent phones that are all in one region, and says to watch that region's phone-days for a fall. Often they do not fall, and the region's rate is divided by phones that did not answer.
+
+Add a column `theme`, and create a job that reads it. Let half of one region's apps lack it.
+
+| The job | Got for that region | Right |
+|---|---|---|
+| `WHERE theme = 'dark' GROUP BY event_date, region`. BR is 10,000 of 100,000 phones | Rate **301 (243 to 512)**, phone-days 10,367, "95.0% answered" as on every row | 600, and 5,000 phone-days answered |
+| `COUNTIF(theme = 'dark') FROM check_ins GROUP BY region`. ID is 8,000 of 152,000 | **3,884 (3,577 to 4,333)**, phone-days 9,085 ± 2,599, no `partial` | 8,000, or a sign that half are absent |
+| The same fleet, on events by region, with six-hourly and daily releases. This is the daily one | Rate 159 (89 to 318), phone-days 9,085. The two whole regions' rows are marked `partial`, and this one is not | 300, and 4,000 |
+| `WHERE link_domain = 'evil.com' GROUP BY region`. A tenth of BR names domains, and half of the rest | Rate 65 (53 to 733), phone-days 38,122, "39.7% answered" | 600, and 4,000 |
+
+**Cause.** `Reading::phone_days` takes `coverage`, which the absent phones do answer. Jobs by `event_date` or on `check_ins` have no roll of their own, and a roll for domains has no regions, so those fail in a fleet of any size.
+In the third case `is_better` weighs the absent of the whole fleet against the roll's noise, so it fails only while they are under about 5,600.
+`coverage` already has `other_schema` by region, which showed 6,195 ± 445 for 6,000 old apps in BR on another day.
+
+### 2. A sum over days divides all days' events by only some days' phone-days
+Create a job by `event_date, region`. Let BR have 2,100 phones for eight days, all of which answer. Give `tally release sum --by region`.
+
+- **Got:** a rate of **1,439 (359 to 18,884)**, and 8,028 (5,934 to 30,924) phone-days. A second job gave 1,152.
+- **Right:** 600, and 16,800. The interval holds, but the estimate is biased, and more days do not cure it.
+- **Cause:** `coverage::sum` leaves out of its value each instalment that is under 3.5 standard deviations, which is about 2,160 phones. Five of the eight first instalments were left out, and their events stayed in. It affects regions near that size, in a fleet of any size.
+
+### 3. Integers beyond their range
+`ms` is from 0 to 5,000, `tries` from 1 to 5, `drift` from −10 to 10, and `flagged` 0 or 1. These are what the SDK's history says it sent.
+
+| SQL | Recorded | Got | Right | Cause |
+|---|---|---|---|---|
+| `GROUP BY DIV(ms, 1000)` | 7,300, or −5 | No cohort | 5, or 0. `SUM(DIV(ms, 1000))` gives those | `clamping::clamped` rewrites the filter and the counters, and not the dimensions |
+| `GROUP BY LEAST(tries, 3)` | 0 | No cohort | 1 | The same |
+| `COUNTIF(tries > drift)` | 7 and 6 | 0 | 1, since a value "is compared as it is" | Probably compiled as a table over the ranges, in which 7 is 5 |
+| `COUNTIF(flagged)` | 2 | 0, and `COUNTIF(NOT flagged)` is 1 | 1, as `SUM(flagged)` is | Probably compiled as `flagged = 1` |
+
+The first two are near AN87, and the plan says that `GROUP BY` has no cohort for such a value. But it also says that functions take the nearest end, and here that end has a cohort. A histogram loses its slowest scans.
+
+### 4. A rate for domains is not divided by what its name says
+A job by `link_domain` had 152,000 check-ins, of which 39.7% (39.3% to 40.0%) answered.
+
+- **Got:** `n_per_1000_fleet_phone_days` of 310 (116 to 396), from a count of 18,728 (18,499 to 59,297) and 60,398 phone-days.
+- **Right:** the guide says "of the whole fleet", which gives 123. Dividing by those that answered is the better number, so the guide should say so. A job that only tests a domain, by region, divides by all phones.
+- The lower end should then be about 290. `Answers::with_days` takes every check-in outside the roll as one that may have answered, although the same release shows that they did not.
+
+## Missing rates
+**5. A new region has no rate until `coverage` renews,** which was 23 days away. Add MX to the schema, and create a job by region. MX had 24,000 of 72,000 phones, and its rate was `unknown`, with no reason given.
+The job's own roll had MX. `is_better` prefers `coverage`, which does not list it. Jobs by `event_date` lack it too.
+
+**6. Six-hourly rates need large regions.** A region needs 2,926 check-ins in each period, and its phone-days are ± 5,537. One period of 500 check-ins leaves a whole sum with no rates, even a sum of whole days that `coverage` measured.
+
+## False marks
+| | Steps | Got | Cause |
+|---|---|---|---|
+| 7 | Add a column. Create jobs that do not read it, one of them six-hourly. Let 2.6% of 152,000 apps lack it | Every job, daily ones too, has `older_apps`, often as its headline. So did a job made after a second change, when all 72,000 apps had its schema | `Sources::of_rolls` prefers any roll to the count by schema, and `with_schema` can read only the latter. The fallback demands exactly the schema of `coverage` |
+| 8 | Add a region, and read a release that ended five days before | It gains `unlisted`, which takes over its headline | `Caveat::outgrown` goes by the newest schema, whatever the release's hours |
+| 9 | Read the day after an empty one | Six-hourly releases have `after_outage`, and the daily one does not. Both have rates by the phone-day | `set_shares` tests the deprecated `denominator`, which stays `check_ins` beside a roll. Such releases also lack the fleet's phone-days in JSON and Prometheus |
+| 10 | Add up a day that has no check-ins and one that has | Each count says "at least", and each quotient has a `*` | A cohort that is absent from an empty release is taken to be withheld |
+
+## What held
+- The share that answered held the truth in every release whose headline was read.
+- A region's six-hourly and daily rates agreed within their intervals, wherever both were known and all its phones answered.
+- `region AS country` was divided by the region's phone-days, and `home AS region` by the fleet's.
+- Every query was right or was refused. So was every test of one column against constants, beyond the range too.
+- Every event file was read rightly or refused, but for a few that nothing could tell from good ones, such as a spreadsheet's row of totals. A file's own `region` silently outranks a folder named `region=BR`.
+
+One suspicion was wrong. A `SUM` seemed to take 7,300 and not 5,000, but that was the reference phone, which has no schema. The SDK sent 5,000.

@@ -1,0 +1,14 @@
+# Runs of CI
+
+Every run, with each failure's cause. A run that passes on a commit is recorded in a later one. The machine has 32 virtual cores.
+
+| Commit | Conditions | Result | Cause |
+|---|---|---|---|
+| `259f7c71` | The tests of servers, 22 at once, beside eight builds | Stopped after about 20 passes, with no failure | It slowed the builds |
+| `2bb30167` | A warm build | One test program did not link | We had killed an earlier build, and that spoilt the compiler's cache |
+| `2bb30167` | The lane `waiting`, 22 at once, beside builds, other tests and thirteen simulations | Stopped after about 140 of 2,295, with no failure | The load reached 330. Clusters that starve use more of the processor, so CI cannot share a machine |
+| `27793497` | Warm, on 24 cores | The build, the SDK, lints, fuzzing, the enclave and the doctests passed. So did `computing`: 447 tests, in 492 s at twelve places | |
+| `cf0337b6` | `waiting`, 28 at once, at first beside `computing` | 2,301 of 2,302 passed, in 547 s | The list of files that may be `unsafe` lacked the nodes' copy of a test. It failed every time |
+| `17f17f34` | `deadlines`, `outside` and `taint`, on 30 cores | 119 of 120 passed, in 724 s. The other two stages passed | `backlogs::a_group_loses_its_disks_…` demanded a loss when two disks of three are wiped. The third node had everything, and all 44 releases were right. The test stays for Raft. On nodes, two wiped disks must lose windows or count every acknowledged upload |
+
+The simulator's seeds 1 to 2,000 all passed on nodes at `a2f7b9e4`. That has the new rule for sealing and the mended refill, and lacks the last change to how a count reads ahead.

@@ -1,0 +1,13 @@
+# The headline, once nodes were the default
+
+We expected the switch to lower the p99, since nodes had given 71, 74 and 80 ms at 1,250 check-ins a second for each core, where Raft gave 98, 108 and 93. It did not.
+
+These are three runs of each in turn, of `tally bench --mode direct --rate 5000`, on a quiet virtual EPYC without AVX-512. Every release was right.
+
+| | p50, ms | p99, ms | Refused, of about 100,000 | CPU for each, µs | Of that, the ledger | Cores' wait for the host, s |
+|---|---|---|---|---|---|---|
+| `259f7c71`, a Raft group | 53, 51, 61 | 99, 81, 109 | 2, 0, 0 | 599, 579, 651 | 32, 31, 32 | 0.2, 0.1, 0.5 |
+| `06c8b130`, nodes | 48, 55, 50 | 157, 135, 108 | 28, 50, 29 | 601, 650, 624 | 43, 45, 45 | 0.3, 4.7, 1.6 |
+
+The CPU time is the same within the runs' spread. Nodes refused some check-ins in every run, and each run had one stretch with a p99 of 156 to 227 ms. We have not traced those.
+This comparison changes the core and the commit together, so it cannot say whether the nodes have become worse, or the earlier figures came from a kinder machine.
