@@ -72,7 +72,7 @@ pub fn chains(input: &[u8]) -> bool {
     let read = |slot: &Slot| {
         let (mut chain, mut read) = (Chain::new(SEGMENT, sealed[sealed.len() - 1].tip(), *slot), Vec::new());
         loop {
-            let mut next = Box::pin(chain.next(|name| std::future::ready(Ok(get(name)))));
+            let mut next = Box::pin(chain.next(|name, _| std::future::ready(Ok(get(name)))));
             match std::iter::repeat_with(|| next.as_mut().now_or_never()).flatten().next().unwrap() {
                 Ok(Link::Batch(batch)) => read.insert(0, *batch),
                 Ok(Link::End) => break,
