@@ -10,5 +10,6 @@ Every run, with each failure's cause. A run that passes on a commit is recorded 
 | `27793497` | Warm, on 24 cores | The build, the SDK, lints, fuzzing, the enclave and the doctests passed. So did `computing`: 447 tests, in 492 s at twelve places | |
 | `cf0337b6` | `waiting`, 28 at once, at first beside `computing` | 2,301 of 2,302 passed, in 547 s | The list of files that may be `unsafe` lacked the nodes' copy of a test. It failed every time |
 | `17f17f34` | `deadlines`, `outside` and `taint`, on 30 cores | 119 of 120 passed, in 724 s. The other two stages passed | `backlogs::a_group_loses_its_disks_…` demanded a loss when two disks of three are wiped. The third node had everything, and all 44 releases were right. The test stays for Raft. On nodes, two wiped disks must lose windows or count every acknowledged upload |
+| `c58b4c8a` | A fresh clone, on a quiet machine | `fuzz` and `lint` failed, so the servers' tests did not run. `computing` passed, in 271 s | A fuzz target still called `Chain::next` in the old way. Only those two stages compile it, and they had last run before that change |
 
 The simulator's seeds 1 to 2,000 all passed on nodes at `a2f7b9e4`. That has the new rule for sealing and the mended refill, and lacks the last change to how a count reads ahead.

@@ -11,3 +11,12 @@ These are three runs of each in turn, of `tally bench --mode direct --rate 5000`
 
 The CPU time is the same within the runs' spread. Nodes refused some check-ins in every run, and each run had one stretch with a p99 of 156 to 227 ms. We have not traced those.
 This comparison changes the core and the commit together, so it cannot say whether the nodes have become worse, or the earlier figures came from a kinder machine.
+
+So we compared nodes with nodes, in the same way, with `--core segments`.
+
+| | p50, ms | p99, ms | Refused | CPU for each, µs |
+|---|---|---|---|---|
+| `259f7c71` | 47, 48, 47 | 102, 145, 144 | 0, 135, 72 | 575, 599, 586 |
+| `c58b4c8a` | 49, 49, 49 | 108, 213, 138 | 28, 34, 25 | 608, 598, 605 |
+
+The old nodes miss the p99 on this machine too, so the earlier figures came from a kinder one. The new ones took about 3% more CPU by the medians, and were dearer in two pairs of three.
