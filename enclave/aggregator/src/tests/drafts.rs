@@ -10,7 +10,7 @@ use tee_emulator::{Chip, Vendor};
 use zeroize::Zeroizing;
 
 use super::{
-    machine::Disk,
+    errands::Disk,
     world::{GENUINE, hour},
 };
 use crate::{

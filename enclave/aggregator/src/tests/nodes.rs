@@ -1,17 +1,13 @@
-//! The guards on a node's requests, as the README lists them.
-
-use std::sync::Arc;
+//! The guards on the requests, as the README lists them.
 
 use bytes::Bytes;
 use privacy::Fraction;
-use protocol::{
-    CheckedJob, Day, GroupId, Hash, Header, Job, ReleaseKind, Slots, Verdict, encode, service::Outcome,
-};
+use protocol::{Day, Hash, Header, Job, ReleaseKind, Slots, Verdict, encode, service::Outcome};
 
 use super::{
-    keyrings::{connect, endorse, pass_keys},
-    machine::{Disk, Machine, start},
-    shard::{Node, SHARD, Stored},
+    errands::connect,
+    keyrings::{endorse, pass_keys, peer_of},
+    shard::{Node, SHARD, Stored, collecting, start},
     world::*,
 };
 use crate::{
@@ -22,28 +18,13 @@ use crate::{
 
 const YESTERDAY: Day = Day(TODAY.0 - 1);
 
-fn collecting(job: Job) -> (World, Node, Arc<CheckedJob>) {
-    let mut world = World::new();
-    let (node, job) = (Node::new(&mut world), world.log_job(job));
-    world.log_offer(&[node.key_entry], &[&job]);
-    node.follow(&world);
-    (world, node, job)
-}
-
 fn uploads(world: &World, number: u32) -> Vec<Sealed> {
     (0..10).map(|_| world.upload(SHARD, number, &[(1, 1)])).collect()
 }
 
-/// Another node's enclave, which has taken the keys of `node`, and has read no log.
-fn peer_of(node: &Node, world: &World) -> Node {
-    let (enclave, _) = start(world, NODES);
-    pass_keys(&node.enclave, &enclave);
-    Node { enclave, ..*node }
-}
-
 #[test]
 fn an_upload_has_each_receipt_and_a_late_one_has_no_section() {
-    let (world, node, _) = collecting(job(DENSE));
+    let (world, [node], _) = collecting(job(DENSE));
     let [late, timely] = [0, 1].map(|number| world.upload(SHARD, number, &[]));
     let cut = Sealed { bytes: timely.bytes.slice(..8), ..timely.clone() };
     let batch = [timely, cut, late.clone(), late];
@@ -61,7 +42,7 @@ fn an_upload_has_each_receipt_and_a_late_one_has_no_section() {
 
 #[test]
 fn a_section_counts_once_however_often_it_is_opened_or_replayed() {
-    let (world, node, _) = collecting(job(DENSE));
+    let (world, [node], _) = collecting(job(DENSE));
     let uploads = uploads(&world, 0);
     let [first, second] = [&uploads[..6], &uploads[4..]].map(|some| node.sections(some));
     node.begin(1);
@@ -74,7 +55,7 @@ fn a_section_counts_once_however_often_it_is_opened_or_replayed() {
 
 #[test]
 fn a_count_fails_on_an_unknown_offer_or_a_closed_slot() {
-    let (world, node, _) = collecting(job(DENSE));
+    let (world, [node], _) = collecting(job(DENSE));
     let (sections, behind) = (node.sections(&uploads(&world, 0)), peer_of(&node, &world));
     behind.begin(1);
     assert!(behind.count(1, &sections).unwrap_err().to_string().contains("offer"));
@@ -88,7 +69,7 @@ fn a_count_fails_on_an_unknown_offer_or_a_closed_slot() {
 
 #[test]
 fn a_section_counts_only_under_its_own_header_and_only_while_its_secret_lives() {
-    let (world, node, _) = collecting(job(DENSE));
+    let (world, [node], _) = collecting(job(DENSE));
     let (header, sealed) = node.sections(&uploads(&world, 0)).remove(0);
     node.begin(1);
     assert!(node.count(1, &[(Header { slot: slot(1), ..header }, sealed.clone())]).is_err());
@@ -103,7 +84,7 @@ fn a_section_counts_only_under_its_own_header_and_only_while_its_secret_lives() 
 
 #[test]
 fn a_partial_comes_only_from_the_checkpoint_that_the_last_close_names() {
-    let (mut world, node, job) = collecting(job(DENSE));
+    let (mut world, [node], job) = collecting(job(DENSE));
     let mut stored = Vec::new();
     node.begin(1);
     for number in 0..4 {
@@ -111,7 +92,7 @@ fn a_partial_comes_only_from_the_checkpoint_that_the_last_close_names() {
         stored.push(node.checkpoint(1, &[number]).unwrap());
         node.log_close(&mut world, number, &stored[number as usize], 10);
     }
-    let draft = || node.draft((2, &stored[3]), (&job, job.slots), node.secret());
+    let draft = || node.draft(2, &job, job.slots);
     node.begin(2);
     assert!(draft().is_err(), "an empty state gave a partial");
     node.load(2, &stored[1]).unwrap();
@@ -128,8 +109,8 @@ fn a_partial_comes_only_from_the_checkpoint_that_the_last_close_names() {
 
 #[test]
 fn no_partial_comes_from_a_checkpoint_that_skipped_a_slot_or_from_a_log_that_lacks_a_close() {
-    let (mut world, node, job) = collecting(job(DENSE));
-    let (taker, key) = (start(&world, GroupId(0)).0, world.catalog.key(&node.key).unwrap().0.clone());
+    let (mut world, [node], job) = collecting(job(DENSE));
+    let (taker, key) = (start(&world).0, world.catalog.key(&node.key).unwrap().0.clone());
     let gives = |slots| {
         let id = PartialId { key: node.key, job: job.id(), slots };
         connect(&node.enclave, Request::GivePartial(1, id), |host| taker.fetch_partial(0, &key, id, host))
@@ -147,11 +128,11 @@ fn no_partial_comes_from_a_checkpoint_that_skipped_a_slot_or_from_a_log_that_lac
 
 #[test]
 fn a_retired_chip_gets_no_secret_of_today_and_nothing_of_today_passes_under_one_that_it_knows() {
-    let (mut world, node, job) = collecting(job(DENSE));
+    let (mut world, [node], job) = collecting(job(DENSE));
     let old_key =
         node.enclave.keyring().generate_shard_key(SHARD, YESTERDAY.slots(), [GENUINE].into()).unwrap().public;
     let old = [SealingKeyId::of_batches, SealingKeyId::of_checkpoints].map(|id| id(&old_key, YESTERDAY));
-    let (retired, _) = start(&world, NODES);
+    let (retired, _) = start(&world);
     endorse(&retired, &world, YESTERDAY);
     pass_keys(&node.enclave, &retired);
     assert_eq!(retired.keyring().summary().sealing_keys, old.into());
@@ -188,7 +169,7 @@ fn a_retired_chip_gets_no_secret_of_today_and_nothing_of_today_passes_under_one_
     node.log_close(&mut world, 0, &stored, 10);
     node.load(1, &stored).unwrap();
     let drafts =
-        [old[1], node.secret()].map(|secret| node.draft((1, &stored), (&job, hour(0)), secret).is_ok());
+        [old[1], node.secret()].map(|secret| node.draft_with((1, &[]), (&job, hour(0)), secret).is_ok());
     assert_eq!(drafts, [false, true]);
 }
 
@@ -202,7 +183,7 @@ fn jn24_a_jobs_counts_are_erased_after_its_last_release_though_a_longer_one_need
             ..job(cohorts)
         };
         let mut world = World::new();
-        let (node, jobs) = (Node::new(&mut world), [1, 3, 9].map(|days| world.log_job(lasting(days))));
+        let (node, jobs) = (Node::new(&mut world, SHARD), [1, 3, 9].map(|days| world.log_job(lasting(days))));
         world.log_offer(&[node.key_entry], &jobs.each_ref().map(|job| &**job));
         node.follow(&world);
         node.begin(1);
@@ -220,13 +201,11 @@ fn jn24_a_jobs_counts_are_erased_after_its_last_release_though_a_longer_one_need
                 pass_keys(&stale.enclave, &node.enclave);
                 let thief = peer_of(&node, &before);
                 thief.follow(&before);
-                thief
-                    .load(1, &stored)
-                    .and_then(|()| thief.draft((1, &stored), (job, job.slots), node.secret()))
+                thief.load(1, &stored).and_then(|()| thief.draft(1, job, job.slots))
             };
             assert!(drafts_by_the_old_log().is_ok());
             node.load(1, &stored).unwrap();
-            node.publish(&mut world, node.draft((1, &stored), (job, job.slots), node.secret()).unwrap());
+            node.publish(&mut world, node.draft(1, job, job.slots).unwrap());
             assert_eq!(world.released(job, job.slots), Some([(1, [10, 10])].into()));
             assert!(drafts_by_the_old_log().is_err(), "the counts of a release that is out still open");
         }
@@ -234,22 +213,11 @@ fn jn24_a_jobs_counts_are_erased_after_its_last_release_though_a_longer_one_need
 }
 
 #[test]
-fn a_node_and_a_replica_share_no_keys_and_refuse_each_other_s_requests() {
-    let (mut world, node, _) = collecting(job(DENSE));
-    let replica = Machine::new(&mut world, SHARD).enclave;
-    for (giver, taker) in [(&node.enclave, &replica), (&replica, &node.enclave)] {
-        assert!(connect(giver, Request::GiveKeys, |host| taker.take_keys(host)).is_err());
-    }
-    assert!(node.ask::<()>(Request::NewState(1)).is_err());
-    assert!(replica.answer(Request::Load(1, None), &mut Disk::default()).is_err());
-}
-
-#[test]
 fn a_node_that_has_restarted_opens_nothing_until_its_time_is_fresh() {
-    let (world, node, _) = collecting(job(DENSE));
+    let (world, [node], _) = collecting(job(DENSE));
     let keyring = Some(node.enclave.keyring().save(Day(0)).0);
     let setup = Setup { group: NODES, keyring, chip_endorsements: world.chip_endorsements() };
-    let restarted = Node { enclave: Enclave::start(world.hardware(GENUINE), setup).unwrap().0, ..node };
+    let restarted = node.with(Enclave::start(world.hardware(GENUINE), setup).unwrap().0);
     assert!(
         restarted.ask::<()>(Request::FollowLog(world.update(0, 2))).is_err(),
         "two witnesses are too few"
@@ -262,8 +230,8 @@ fn a_node_that_has_restarted_opens_nothing_until_its_time_is_fresh() {
 
 #[test]
 fn a_checkpoint_of_a_newer_version_is_not_taken_for_damage() {
-    let (_, node, _) = collecting(job(DENSE));
-    let root = encode(&(2u8, node.checkpoint(LOG, &[]).unwrap().manifest));
+    let (_, [node], _) = collecting(job(DENSE));
+    let root = encode(&(2u8, node.checkpoint(1, &[]).unwrap().manifest));
     assert!(
         matches!(node.ask::<()>(Request::Load(1, Some(root.into()))), Err(Refusal::Other(why)) if why.contains("version"))
     );
@@ -273,14 +241,14 @@ fn a_checkpoint_of_a_newer_version_is_not_taken_for_damage() {
 fn no_size_that_the_host_sees_depends_on_what_a_phone_sent() {
     for cohorts in [DENSE, SPARSE] {
         let sizes = SECRETS.map(|cells| {
-            let (mut world, node, job) = collecting(noisy_job(cohorts));
+            let (mut world, [node], job) = collecting(noisy_job(cohorts));
             let sections = node.sections(&[world.upload(SHARD, 0, cells)]);
             node.begin(1);
             node.count(1, &sections).unwrap();
             let stored = [&[][..], &[0]].map(|close| node.checkpoint(1, close).unwrap());
             node.log_close(&mut world, 0, &stored[1], 1);
             node.load(1, &stored[1]).unwrap();
-            let (_, draft) = node.draft((1, &stored[1]), (&job, hour(0)), node.secret()).unwrap();
+            let (_, draft) = node.draft(1, &job, hour(0)).unwrap();
             let parts = stored.iter().flat_map(|it| &it.parts).map(|(_, part)| part);
             Vec::from_iter(parts.chain([&sections[0].1, &draft.bytes]).map(Bytes::len))
         });
@@ -297,11 +265,11 @@ fn a_host_that_forks_replays_omits_reorders_and_splices_gets_no_upload_counted_t
         usize::from(dice.0[0]) % limit
     };
     for _ in 0..60 {
-        let (mut world, node, job) = collecting(job(DENSE));
+        let (mut world, [node], job) = collecting(job(DENSE));
         let uploads = Vec::from_iter((0..DENSE).map(|it| world.upload(SHARD, it as u32 % 2, &[(it, 1)])));
         let sections = Vec::from_iter(uploads.windows(3).flat_map(|some| node.sections(some)));
-        let mut stored = vec![node.checkpoint(LOG, &[]).unwrap()];
-        (1..3).for_each(|state| node.begin(state));
+        let mut stored = vec![node.checkpoint(1, &[]).unwrap()];
+        (0..3).for_each(|state| node.begin(state));
         for _ in 0..60 {
             let (state, mut one) = (below(3) as u64, stored[below(stored.len())].clone());
             match below(8) {
@@ -321,8 +289,7 @@ fn a_host_that_forks_replays_omits_reorders_and_splices_gets_no_upload_counted_t
         (0..4).for_each(|number| node.log_close(&mut world, number, &chosen, 0));
         node.load(1, &chosen).unwrap();
         for slots in [hour(0), Slots::starting(slot(0), 4)] {
-            let [charged, rival] =
-                [(); 2].map(|()| node.draft((1, &chosen), (&job, slots), node.secret()).unwrap());
+            let [charged, rival] = [(); 2].map(|()| node.draft(1, &job, slots).unwrap());
             node.publish(&mut world, charged);
             assert!(node.ask::<Bytes>(Request::Reveal(LOG, rival.0, rival.1)).is_err());
             for (cohort, values) in world.released(&job, slots).unwrap() {

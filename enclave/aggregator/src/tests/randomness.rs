@@ -4,27 +4,27 @@ use std::collections::BTreeSet;
 
 use entropy::{assert_unguessable, hidden_bytes};
 use privacy::Budget;
-use protocol::{GroupId, Job, Release};
+use protocol::{Job, Release};
 
 use super::{
     drafts::release_without_threshold,
-    machine::{Machine, start},
+    shard::{SHARD, collecting, start},
     world::*,
 };
 use crate::{
+    api::{NODES, SealingKeyId},
     keyring::Keyring,
     seal::{Purpose, Secret, random},
 };
 
-/// Makes a new release of the same uploads each time it is called, as a clone of the group would.
+/// Makes a new release of the same uploads each time it is called, as a clone would.
 fn releaser(job: Job) -> impl Fn() -> Release {
-    let (mut world, machine, job) = Machine::collecting(job);
-    let upload =
-        |number: u64| world.upload(machine.group, 0, &[0, 3, 6].map(|first| (first + number % 3, 1)));
+    let (mut world, [node], job) = collecting(job);
+    let upload = |number: u64| world.upload(SHARD, 0, &[0, 3, 6].map(|first| (first + number % 3, 1)));
     let uploads: Vec<_> = (0..300).map(upload).collect();
-    machine.save_all(&uploads);
-    machine.close_first_slot(&mut world);
-    let partial = machine.partial(&job);
+    node.save_all(&uploads);
+    node.close(&mut world, &[0]);
+    let partial = node.partial(&job);
     move || release_without_threshold(&job, &partial)
 }
 
@@ -43,18 +43,27 @@ fn the_noise_follows_from_nothing_in_the_release_and_the_salt_from_nothing_known
 }
 
 fn empty_keyring() -> Keyring {
-    Keyring::load([0; 32].into(), GroupId(0), None, Default::default()).0
+    Keyring::load([0; 32].into(), NODES, None, Default::default()).0
 }
 
 #[test]
-fn an_upload_key_is_unguessable() {
-    assert_unguessable("an upload key", || {
+fn an_upload_key_and_its_secrets_are_unguessable_and_independent() {
+    let draw = || {
         let mut keyring = empty_keyring();
-        (
-            keyring.host_key(),
-            keyring.generate_upload_key(GroupId(0), TODAY.slots(), [GENUINE].into()).unwrap().public,
-        )
-    });
+        let key = keyring.generate_shard_key(SHARD, TODAY.slots(), [GENUINE].into()).unwrap().public;
+        let [batches, checkpoints] = [SealingKeyId::of_batches, SealingKeyId::of_checkpoints]
+            .map(|id| *keyring.sealing_key(id(&key, TODAY)).unwrap().bytes());
+        [key.0, batches, checkpoints, keyring.host_key()]
+    };
+    for (place, name) in
+        ["an upload key", "its sections' secret", "its checkpoints' secret"].into_iter().enumerate()
+    {
+        assert_unguessable(name, || {
+            let mut others = draw();
+            let secret = std::mem::take(&mut others[place]);
+            (others, secret)
+        });
+    }
 }
 
 #[test]
@@ -70,7 +79,7 @@ fn a_sealing_key_follows_from_nothing_that_the_host_is_told() {
 fn what_an_enclave_draws_as_it_starts_is_unguessable_and_independent() {
     let world = World::new();
     let draw = || {
-        let (enclave, started) = start(&world, GroupId(0));
+        let (enclave, started) = start(&world);
         [started.nonce.0, started.host_key, *enclave.process_secret.bytes()]
     };
     for (place, name) in ["the nonce", "the host's key", "the process's secret"].into_iter().enumerate() {
@@ -85,7 +94,7 @@ fn what_an_enclave_draws_as_it_starts_is_unguessable_and_independent() {
 /// Clones share their secrets and every counter, so only the salt keeps two messages from sharing a key and a nonce.
 #[test]
 fn the_key_of_each_sealed_message_follows_from_a_salt_of_24_fresh_bytes() {
-    let ciphertext = || ((), Secret::from([0; 32]).seal(Purpose::Command, &[0; 32]).slice(..32));
+    let ciphertext = || ((), Secret::from([0; 32]).seal(Purpose::Section, &[0; 32]).slice(..32));
     assert_eq!(hidden_bytes(ciphertext), Some(24));
 }
 

@@ -5,7 +5,11 @@ use std::collections::HashSet;
 use privacy::{Budget, Fraction};
 use protocol::{Cell, Counter, Job, ReleaseKind};
 
-use super::{drafts::release_without_threshold, machine::Machine, world::*};
+use super::{
+    drafts::release_without_threshold,
+    shard::{SHARD, collecting},
+    world::*,
+};
 
 /// A noisy job with one release, and a counter for each of `caps`.
 fn wide_job(cohorts: u64, caps: &[u32]) -> Job {
@@ -23,15 +27,15 @@ fn wide_job(cohorts: u64, caps: &[u32]) -> Job {
 /// The noise on each counter of each released cohort, in standard deviations. Each of the first `named` cohorts has one
 /// upload, and every counter is 1.
 fn noise_of(job: Job, named: u64) -> Vec<Vec<f64>> {
-    let (mut world, machine, job) = Machine::collecting(job);
-    let header = world.header(machine.group, 0);
+    let (mut world, [node], job) = collecting(job);
+    let header = world.header(SHARD, 0);
     let layout = world.catalog.offer(&header.offer).unwrap().layout();
     let cell = |cohort: u64| Cell { cohort: cohort.into(), counts: vec![1; job.counters.len()] };
     let upload = |first: u64| world.seal(&header, &layout.pack(|_| (first..first + 64).map(cell).collect()));
     let uploads: Vec<_> = (0..named).step_by(64).map(upload).collect();
-    uploads.chunks(1000).for_each(|batch| machine.save_all(batch));
-    machine.close_first_slot(&mut world);
-    let release = release_without_threshold(&job, &machine.partial(&job));
+    uploads.chunks(1000).for_each(|batch| _ = node.save_all(batch));
+    node.close(&mut world, &[0]);
+    let release = release_without_threshold(&job, &node.partial(&job));
     assert!(release.rows.len() as u64 > named / 3);
     let variances = &job.scheduled(hour(0)).unwrap().calibration.variances;
     let scaled = |(value, variance): (&i64, &u64)| (value - 1) as f64 / (*variance as f64).sqrt();

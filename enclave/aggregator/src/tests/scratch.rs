@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use counting::Scratch;
 
-use super::machine::Disk;
+use super::errands::Disk;
 use crate::{Host, scratch::SealedScratch};
 
 #[test]

@@ -1,4 +1,4 @@
-//! P8: takes uploads through two groups, and through a node, to charged releases, while Valgrind follows their records and the noise.
+//! P8: takes uploads through two shards to charged releases, while Valgrind follows their records and the noise.
 //!
 //! Whatever is sealed loses its marks, so after each step this also checks that the secrets have got them back.
 //! `make oblivious` runs it in the release profile. As an ordinary test it checks only the totals.
@@ -13,20 +13,19 @@ use constant_time::{
 use counting::{Block, Scratch, Table};
 use privacy::Noise;
 use protocol::{
-    Cell, CheckedJob, CheckedOffer, CohortKey, Counter, Domain, Entry, GroupId, Job, ReleaseStatus, Upload,
+    Cell, CheckedJob, CheckedOffer, CohortKey, Counter, Domain, GroupId, Job, ReleaseStatus, Upload,
     UploadSecret, service::Outcome, xwing::Recipient,
 };
 use zeroize::Zeroizing;
 
 use super::{
-    errands::{Store, prepare_release},
-    machine::{Disk, Machine, STATE},
-    shard::{Node, SHARD},
+    errands::Disk,
+    shard::{Node, SHARD, STATE, Stored, collecting, draft_together},
     world::*,
 };
-use crate::{Enclave, Host, Request, api::StateId, draft::Drawn, scratch::SealedScratch, snapshot::Part};
+use crate::{Host, draft::Drawn, scratch::SealedScratch, snapshot::Part};
 
-/// The first group fills a block and begins another.
+/// The first shard fills a block and begins another.
 const UPLOADS: [usize; 2] = [Block::RECORDS + 20, 30];
 const K: u64 = 7;
 
@@ -80,100 +79,53 @@ fn decapsulate() {
 pub fn check() {
     decapsulate();
     let mut world = World::new();
-    let machines = [0, 1].map(|id| Machine::new(&mut world, GroupId(id)));
+    let nodes = [0, 1].map(|place| Node::new(&mut world, GroupId(SHARD.0 + place)));
     let jobs: Vec<_> = jobs().into_iter().map(|job| world.log_job(job)).collect();
     let offer = world.log_offer(
-        &machines.each_ref().map(|it| it.key_entry),
+        &nodes.each_ref().map(|it| it.key_entry),
         &jobs.iter().map(|job| &**job).collect::<Vec<_>>(),
     );
     let offer = world.catalog.offer(&offer).unwrap().clone();
+    let cell_bytes: usize = jobs.iter().filter(|job| !job.is_small()).map(|job| job.stored_bytes()).sum();
     let mut expected = vec![Totals::new(); jobs.len()];
-    let mut store = Store::default();
 
-    for (machine, uploads) in machines.iter().zip(UPLOADS) {
-        machine.follow(&world);
-        let (layout, uploads) = (offer.layout(), seal_uploads(&world, machine.group, uploads, &mut expected));
-        step("opening", || check_that_records_are_marked(machine, &offer, &uploads[..2]));
+    for (node, uploads) in nodes.iter().zip(UPLOADS) {
+        node.follow(&world);
+        let uploads = seal_uploads(&world, node.shard, uploads, &mut expected);
+        step("opening", || check_that_records_are_marked(node, &offer, &uploads[..2]));
         // The batches overlap, so some uploads are retries.
         for (first, end) in [(0, 15), (10, uploads.len())] {
-            step("opening, counting and receipts", || machine.save_all(&uploads[first..end]));
-            let cell_bytes: usize =
-                layout.jobs().filter(|job| !job.is_small()).map(|job| job.stored_bytes()).sum();
-            let held = end % Block::RECORDS * layout.bytes() + end * cell_bytes;
-            assert!(
-                !is_watching() || marks_in(&machine.enclave, STATE).iter().sum::<usize>() >= held,
-                "records or cells lost their marks"
-            );
-            restart(machine, &world, &mut store);
+            step("opening, receipts and counting", || node.save_all(&uploads[first..end]));
+            let held = end % Block::RECORDS * offer.layout().bytes() + end * cell_bytes;
+            let marked: usize = marks_in(node).iter().sum();
+            assert!(!is_watching() || marked >= held, "records or cells lost their marks");
+            reload(node, &[]);
         }
+        step("opening late uploads", || node.open(slot(1), &uploads[..5]).unwrap());
+        let stored = reload(node, &[0]);
+        node.log_close(&mut world, 0, &stored, uploads.len() as u64);
     }
 
-    step("closing", || machines.iter().for_each(|machine| machine.close_first_slot(&mut world)));
-    machines[0].follow(&world);
     let drawn = step("noise", || Noise::from_seed([0; 32]).gaussian(1 << 40).unwrap());
     assert_still_secret("the draws", &drawn.to_le_bytes(), 1);
     for job in &jobs {
-        step("a partial aggregate", || check_that_partials_are_marked(&machines[1], job));
+        step("a partial aggregate", || check_that_partials_are_marked(&nodes[1], job));
     }
-    // The first group's chunks will come from its disk, and the second's from its memory.
-    restart(&machines[0], &world, &mut store);
+    // The first node has its own partials, and takes the second's over RA-TLS.
     for job in &jobs {
         let kind = if job.is_small() { "small" } else { "large" };
         let name = format!("pending release of a {kind} job, with cells of {} bits", job.cell_bits());
-        let (entry, numbers) = step(&name, || prepare_release(&machines, job, &store));
-        step("charging and revealing", || {
-            world.log(Entry::Release(entry));
-            machines[0].follow(&world);
-            world.store(&machines[0].ask::<Bytes>(Request::Reveal(STATE, entry, numbers)));
-        });
+        let draft = step(&name, || draft_together(&nodes, &world, job, hour(0)).unwrap());
+        step("charging and revealing", || nodes[0].publish(&mut world, draft));
     }
 
     check_totals(&world, &jobs, expected);
-    check_a_node();
     assert_eq!(reports(), 0, "Valgrind reported something between the steps");
 }
 
-fn check_a_node() {
-    const COUNTING: StateId = 1;
-    let mut world = World::new();
-    let node = Node::new(&mut world);
-    let jobs: Vec<_> = jobs().into_iter().map(|job| world.log_job(job)).collect();
-    let offer = world.log_offer(&[node.key_entry], &jobs.iter().map(|job| &**job).collect::<Vec<_>>());
-    let record_bytes = world.catalog.offer(&offer).unwrap().layout().bytes();
-    let cell_bytes: usize = jobs.iter().filter(|job| !job.is_small()).map(|job| job.stored_bytes()).sum();
-    let mut expected = vec![BTreeMap::new(); jobs.len()];
-    let uploads = seal_uploads(&world, SHARD, UPLOADS[0], &mut expected);
-    node.follow(&world);
-
-    let reload = |close: &[u32]| {
-        let stored = step("a node's checkpoint", || node.checkpoint(COUNTING, close).unwrap());
-        let before = marks_in(&node.enclave, COUNTING);
-        step("loading it", || node.load(COUNTING, &stored).unwrap());
-        assert_regained(&before, &marks_in(&node.enclave, COUNTING));
-        stored
-    };
-    node.begin(COUNTING);
-    for (first, end) in [(0, 15), (10, uploads.len())] {
-        let sections = step("opening sections", || node.sections(&uploads[first..end]));
-        step("counting sections", || node.count(COUNTING, &sections).unwrap());
-        let held = end % Block::RECORDS * record_bytes + end * cell_bytes;
-        let marked: usize = marks_in(&node.enclave, COUNTING).iter().sum();
-        assert!(!is_watching() || marked >= held, "a node's records or cells lost their marks");
-        reload(&[]);
-    }
-    step("opening late uploads", || node.open(slot(1), &uploads[..5]).unwrap());
-    let stored = reload(&[0]);
-    node.log_close(&mut world, 0, &stored, uploads.len() as u64);
-    for job in &jobs {
-        let draft = step("a node's draft", || node.draft((COUNTING, &stored), (job, hour(0)), node.secret()));
-        step("charging and revealing it", || node.publish(&mut world, draft.unwrap()));
-    }
-    check_totals(&world, &jobs, expected);
-}
-
 /// Adds what they hold to each job's `expected` totals.
-fn seal_uploads(world: &World, group: GroupId, count: usize, expected: &mut [Totals]) -> Vec<Sealed> {
-    let header = world.header(group, 0);
+fn seal_uploads(world: &World, shard: GroupId, count: usize, expected: &mut [Totals]) -> Vec<Sealed> {
+    let header = world.header(shard, 0);
     let layout = world.catalog.offer(&header.offer).unwrap().layout();
     let upload = |number: usize| {
         let record = match number % 4 {
@@ -205,39 +157,38 @@ fn check_totals(world: &World, jobs: &[Arc<CheckedJob>], expected: Vec<Totals>) 
 }
 
 /// How many bytes are marked in each mutable part of the state.
-fn marks_in(enclave: &Enclave, state: StateId) -> Vec<usize> {
+fn marks_in(node: &Node) -> Vec<usize> {
     let marks = |part| match part {
         Part::Mutable(_, encode) => Some(secret_bytes(&encode())),
         Part::Chunk(..) => None,
     };
-    enclave.read(state, |state| state.capture()).unwrap().into_iter().filter_map(marks).collect()
+    node.enclave.read(STATE, |state| state.capture()).unwrap().into_iter().filter_map(marks).collect()
 }
 
-/// Replaces the state by its own snapshot, in which every part must regain its marks.
-fn restart(machine: &Machine, world: &World, store: &mut Store) {
-    let before = marks_in(&machine.enclave, STATE);
-    step("snapshot and restore", || store.snapshot_and_restore(machine, world));
-    assert_regained(&before, &marks_in(&machine.enclave, STATE));
-}
-
-fn assert_regained(before: &[usize], after: &[usize]) {
+/// Closes some slots, and replaces the state by its own checkpoint, in which every part must regain its marks.
+fn reload(node: &Node, close: &[u32]) -> Stored {
+    let stored = step("a checkpoint", || node.checkpoint(STATE, close).unwrap());
+    let before = marks_in(node);
+    step("loading it", || node.load(STATE, &stored).unwrap());
+    let after = marks_in(node);
     let is_regained =
-        before.len() == after.len() && before.iter().zip(after).all(|(before, after)| after >= before);
-    assert!(is_regained, "a restored state has lost marks: {before:?} became {after:?}");
+        before.len() == after.len() && before.iter().zip(&after).all(|(before, after)| after >= before);
+    assert!(is_regained, "a loaded state has lost marks: {before:?} became {after:?}");
+    stored
 }
 
-fn check_that_records_are_marked(machine: &Machine, offer: &CheckedOffer, uploads: &[Sealed]) {
+fn check_that_records_are_marked(node: &Node, offer: &CheckedOffer, uploads: &[Sealed]) {
     let parsed: Vec<_> =
         uploads.iter().map(|upload| Upload::parse(&upload.bytes).unwrap()).enumerate().collect();
-    let (header, key) = (parsed[0].1.header, machine.enclave.keyring().upload_key(&machine.key).unwrap());
+    let (header, key) = (parsed[0].1.header, node.enclave.keyring().upload_key(&node.key).unwrap());
     let mut outcomes = vec![Outcome::Invalid; uploads.len()];
-    let (records, _) = machine.enclave.open_block(header, parsed, offer, &key, &mut outcomes);
+    let (records, _) = node.enclave.open_block(header, parsed, offer, &key, &mut outcomes);
     assert_still_secret("the records", &records.bytes, uploads.len() * offer.layout().bytes());
 }
 
 /// A partial is marked when it leaves. It arrives with no marks, and must get them back before anything is computed from it.
-fn check_that_partials_are_marked(machine: &Machine, job: &CheckedJob) {
-    let sent = machine.partial(job).concat();
+fn check_that_partials_are_marked(node: &Node, job: &CheckedJob) {
+    let sent = node.partial(job).concat();
     let mut arrived = Zeroizing::new(sent.clone());
     declassify_bytes(&mut arrived);
     if job.is_small() {
@@ -250,7 +201,7 @@ fn check_that_partials_are_marked(machine: &Machine, job: &CheckedJob) {
     let mut scratch = WatchedScratch { inner: SealedScratch::new(&host, 0), writes: 0 };
     let drawn = Drawn::of_cells(job, &release, arrived.len() as u64, [Ok(arrived)].into_iter(), &mut scratch);
     assert!(scratch.writes > 0, "the cells were sorted in memory");
-    let draft = drawn.unwrap().attest(&[], |data| machine.enclave.hardware.quote(data)).unwrap();
+    let draft = drawn.unwrap().attest(&[], |data| node.enclave.hardware.quote(data)).unwrap();
     assert_still_secret("the numbers after the salt", &draft.contents.0[32..], 1);
 }
 
@@ -287,11 +238,10 @@ fn cells(job: &CheckedJob, upload: usize) -> Vec<Cell> {
 
 /// Leaks a counted upload in each of the ways that P8 rules out, and panics unless Valgrind reports every one.
 pub fn check_that_leaks_are_caught() {
-    let (mut world, machine, job) = Machine::collecting(job(DENSE));
-    machine.save_all(&[world.upload(machine.group, 0, &[(0, 1)])]);
-    machine.close_first_slot(&mut world);
-    restart(&machine, &world, &mut Store::default());
-    let table: Bytes = machine.partial(&job).remove(0);
+    let (mut world, [node], job) = collecting(job(DENSE));
+    node.save_all(&[world.upload(SHARD, 0, &[(0, 1)])]);
+    node.close(&mut world, &[0]);
+    let table: Bytes = node.partial(&job).remove(0);
     let secret = || usize::from(black_box(&table)[0]);
 
     let leaks: [(&str, &dyn Fn()); 4] = [

@@ -1,6 +1,6 @@
-//! What every schedule begins with: two groups' keyrings, a ledger that offers two jobs, and sealed uploads.
+//! What every schedule begins with: three builds' keyrings, a ledger that offers two jobs, and sealed uploads.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use aggregator::{
     Request,
@@ -29,19 +29,15 @@ use crate::{
 pub const TODAY: Day = Day(20_000);
 const UPLOADS: usize = 24;
 const HOURS: u32 = 4;
-const GENUINE: Hash = Hash([1; 32]);
 
-/// The enclaves that can share a keyring.
+/// The enclaves of one build, which can share a keyring.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Family {
-    pub build: Hash,
-    pub group: GroupId,
-}
+pub struct Family(pub Hash);
 
-pub const FIRST_GROUP: Family = Family { build: GENUINE, group: GroupId(0) };
-pub const SECOND_GROUP: Family = Family { build: GENUINE, group: GroupId(1) };
-/// A build on a genuine chip that poses as the first group, and that no key names as a reader.
-pub const STRANGER: Family = Family { build: Hash([2; 32]), group: GroupId(0) };
+pub const FIRST_BUILD: Family = Family(Hash([1; 32]));
+pub const SECOND_BUILD: Family = Family(Hash([3; 32]));
+/// A build on a genuine chip that no key names as a reader.
+pub const STRANGER: Family = Family(Hash([2; 32]));
 
 /// What the phones counted. Either way upload number `n` is the only one to name cohort `n`, so a release shows which
 /// uploads it holds, and how often.
@@ -55,6 +51,7 @@ pub enum Contents {
 
 pub struct Upload {
     pub family: Family,
+    pub key: PublicKey,
     pub slot: Slot,
     /// One for each kind of [`Contents`]. They were sealed with the same randomness, and so have the same id.
     sealed: [Bytes; 2],
@@ -70,7 +67,7 @@ pub struct Deployment {
     pub jobs: Vec<Arc<CheckedJob>>,
     pub keyrings: Vec<(Family, Bytes)>,
     pub sealing_keys: Vec<(Family, SealingKeyId)>,
-    /// The first group has two keys in one day.
+    /// The first build serves a shard that has two keys in one day. The second serves another.
     pub upload_keys: Vec<(Family, PublicKey)>,
     pub uploads: Vec<Upload>,
 }
@@ -113,8 +110,8 @@ impl Deployment {
         };
 
         it.ledger.append(Entry::Chip(it.chip.certificate().clone()));
-        let keys = [(FIRST_GROUP, 2), (SECOND_GROUP, 1), (STRANGER, 0)]
-            .map(|(family, count)| it.begin_keyring(family, count))
+        let keys = [(FIRST_BUILD, &[0, 0][..]), (SECOND_BUILD, &[1]), (STRANGER, &[])]
+            .map(|(family, shards)| it.begin_keyring(family, shards))
             .concat();
         let issuer = rsa::KeyPair::generate(rsa::KeySize::Rsa2048).unwrap();
         let offers = it.log_offers(&keys, &issuer);
@@ -126,17 +123,19 @@ impl Deployment {
         self.upload_keys.iter().find(|(_, public)| *public == key).unwrap().0
     }
 
-    /// Returns the ids of the entries of its upload keys.
-    fn begin_keyring(&mut self, family: Family, upload_keys: usize) -> Vec<Hash> {
+    /// Draws an upload key for each of `shards`, and returns the ids of their entries.
+    fn begin_keyring(&mut self, family: Family, shards: &[u32]) -> Vec<Hash> {
         let (machine, _) = Machine::start(self, family, None, View::default());
         self.sealing_keys.push((family, machine.call(Request::GenerateSealingKey(TODAY)).unwrap()));
         let mut entries = Vec::new();
-        for _ in 0..upload_keys {
-            let generate = Request::GenerateUploadKey { slots: TODAY.slots(), readers: BTreeSet::new() };
+        for shard in shards.iter().copied().map(GroupId) {
+            let readers = [FIRST_BUILD.0, SECOND_BUILD.0].into();
+            let generate = Request::GenerateShardKey { shard, slots: TODAY.slots(), readers };
             let terms: KeyTerms = machine.call(generate).unwrap();
             let key: Key = machine.call(Request::QuoteKey(terms.public)).unwrap();
             entries.push(self.ledger.append(Entry::Key(key)));
             self.upload_keys.push((family, terms.public));
+            self.sealing_keys.push((family, SealingKeyId::of_checkpoints(&terms.public, TODAY)));
         }
         let (keyring, _): (Bytes, KeyringSummary) =
             machine.call(Request::SaveKeyring { drop_before: Day(0) }).unwrap();
@@ -144,10 +143,12 @@ impl Deployment {
         entries
     }
 
-    /// Two offers that share the second group's key. Only the second asks for tokens.
+    /// Two offers that share the second shard's key. Only the second asks for tokens.
     fn log_offers(&mut self, keys: &[Hash], issuer: &rsa::KeyPair) -> [Arc<CheckedOffer>; 2] {
-        let build = Build { measurement: GENUINE, commit: "unknown".into(), compilers: Vec::new() };
-        let build = self.ledger.append(Entry::Build(build));
+        let builds = [FIRST_BUILD, SECOND_BUILD].map(|Family(measurement)| {
+            let build = Build { measurement, commit: "unknown".into(), compilers: Vec::new() };
+            self.ledger.append(Entry::Build(build))
+        });
         let jobs = [job(32, 1), job(1 << 40, 2)].map(|job| self.ledger.append(Entry::Job(job)));
         // In PKCS #1's encoding, the modulus follows nine bytes of headers.
         let issuer = IssuerKey::new(&issuer.public_key().as_ref()[9..][..RSA_BYTES]).unwrap();
@@ -155,7 +156,7 @@ impl Deployment {
             self.ledger.append(Entry::Offer(Offer {
                 serial,
                 slots: TODAY.slots(),
-                builds: vec![build],
+                builds: builds.into(),
                 endorsements: Vec::new(),
                 keys: vec![keys[serial as usize].into(), keys[2].into()],
                 jobs: jobs.into(),
@@ -186,7 +187,13 @@ impl Deployment {
             seal(&self.trust.digest(), &header, &key.ml_kem, &plaintext, &[number as u8 + 1; 64]).unwrap()
         });
         let family = self.family_of(key.public);
-        Upload { family, slot: header.slot, sealed: [least.into(), most.into()], receipt_key }
+        Upload {
+            family,
+            key: key.public,
+            slot: header.slot,
+            sealed: [least.into(), most.into()],
+            receipt_key,
+        }
     }
 
     pub fn encoded_trust(&self) -> Vec<u8> {

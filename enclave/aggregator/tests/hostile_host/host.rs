@@ -1,28 +1,29 @@
 //! The hostile host. It keeps all that any enclave has ever given it, and makes random moves with those things.
 //!
 //! Most of its choices fit together as an honest host's would, or else no schedule would get as far as a release.
-//! Its moves with snapshots are in [`crate::snapshots`], and those with releases in [`crate::releases`].
+//! Its moves with checkpoints are in [`crate::checkpoints`], and those with releases in [`crate::releases`].
 
-use std::{iter::zip, thread};
+use std::{collections::BTreeMap, thread};
 
 use aggregator::{
     Request,
-    api::{Counted, KeyringSummary, Opened, Sealed, SealingKeyId, StateId, StateSummary},
+    api::{KeyringSummary, OpenedSection, SealingKeyId, Sections, StateId, Uses},
 };
 use bytes::Bytes;
 use protocol::{
-    Close, Closing, Day, Entry, GRACE_SECONDS, Hash, LONGEST_GRACE_SECONDS, Receipt, Slots, service::Outcome,
+    Day, Entry, GRACE_SECONDS, Hash, Header, LONGEST_GRACE_SECONDS, PublicKey, Receipt, Slot, Verdict,
+    decode, service::Outcome,
 };
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    deployment::{Contents, Deployment, FIRST_GROUP, Family, SECOND_GROUP, STRANGER, TODAY, hours},
-    judge::{Event, Events, Judge},
+    checkpoints::Checkpoint,
+    deployment::{Contents, Deployment, FIRST_BUILD, Family, SECOND_BUILD, STRANGER, TODAY, hours},
+    judge::{Counted, Event, Events, Judge},
     ledger::{Cosigned, Ledger, QUORUM},
     machine::{Answers, Link, Machine, View},
     releases::Draft,
-    snapshots::Snapshot,
 };
 
 /// How many moves are made while slots are open, once the ledger has closed them, and once the upload keys have expired.
@@ -35,16 +36,15 @@ pub struct HostileHost<'a> {
     pub judge: Judge<'a>,
     pub view: View,
     pub ledger: Ledger,
-    checkpoints: Vec<Cosigned>,
+    heads: Vec<Cosigned>,
     processes: Vec<Process>,
     pub states: Vec<State>,
     keyrings: Vec<(Family, Bytes)>,
     sealing_keys: Vec<(Family, SealingKeyId)>,
-    batches: Vec<Batch>,
-    commands: Vec<(Family, Sealed)>,
-    /// Each with the ciphertext of the command that it is about.
-    verdicts: Vec<(Bytes, Sealed)>,
-    pub snapshots: Vec<Snapshot>,
+    sections: Vec<Section>,
+    pub checkpoints: Vec<Checkpoint>,
+    /// The one that the ledger names for each key and slot.
+    pub named: BTreeMap<(PublicKey, Slot), Checkpoint>,
     pub chunks: Vec<(Hash, Bytes)>,
     pub drafts: Vec<Draft>,
     /// What peers have sent on earlier connections.
@@ -52,7 +52,7 @@ pub struct HostileHost<'a> {
 }
 
 struct Process {
-    machine: Machine,
+    log_size: u64,
     /// It was started after the keys expired, and has taken no time from a process that was running before.
     came_later: bool,
     has_seen_expiry: bool,
@@ -64,15 +64,17 @@ pub struct State {
     pub id: StateId,
     pub machine: Machine,
     pub process: usize,
-    pub log_size: u64,
+    /// What the judge knows it to hold. A clone of this may be out of date.
+    pub counted: Counted,
 }
 
 #[derive(Clone)]
-struct Batch {
-    machine: Machine,
+struct Section {
+    family: Family,
+    header: Header,
+    sealed: Bytes,
+    /// The numbers of its uploads.
     uploads: Vec<usize>,
-    commands: Vec<Sealed>,
-    receipt_keys: Bytes,
 }
 
 pub struct Dice(ChaCha8Rng);
@@ -102,17 +104,16 @@ type Move<'a> = fn(&mut HostileHost<'a>) -> Option<()>;
 
 impl<'a> HostileHost<'a> {
     /// Each move, and its weight in each phase.
-    const MOVES: [(Move<'a>, [u32; 3]); 18] = [
+    const MOVES: [(Move<'a>, [u32; 3]); 17] = [
         (Self::open, [20, 5, 25]),
         (Self::count_anywhere, [20, 10, 5]),
         (Self::count_in_two_lanes, [2, 1, 0]),
-        (Self::write_receipts, [4, 1, 0]),
-        (Self::close_anything, [10, 4, 1]),
-        (Self::follow_any_checkpoint, [3, 3, 15]),
-        (Self::forge_checkpoint, [1, 5, 1]),
-        (Self::snapshot, [16, 6, 1]),
-        (Self::restore, [12, 10, 10]),
-        (Self::show_any_chunk, [2, 1, 0]),
+        (Self::count_under_another_header, [4, 1, 0]),
+        (Self::erase_released_counts, [1, 2, 1]),
+        (Self::follow_any_head, [3, 3, 15]),
+        (Self::forge_head, [1, 5, 1]),
+        (Self::checkpoint_anything, [16, 6, 1]),
+        (Self::load_anything, [12, 10, 10]),
         (Self::free_chunks, [2, 1, 0]),
         (Self::prepare_release, [1, 18, 3]),
         (Self::charge, [0, 14, 3]),
@@ -149,15 +150,14 @@ impl<'a> HostileHost<'a> {
             judge: Judge::new(deployment, contents),
             view: View::default(),
             ledger: deployment.ledger.clone(),
-            checkpoints: Vec::new(),
+            heads: Vec::new(),
             processes: Vec::new(),
             states: Vec::new(),
             keyrings: deployment.keyrings.clone(),
             sealing_keys: deployment.sealing_keys.clone(),
-            batches: Vec::new(),
-            commands: Vec::new(),
-            verdicts: Vec::new(),
-            snapshots: Vec::new(),
+            sections: Vec::new(),
+            checkpoints: Vec::new(),
+            named: BTreeMap::new(),
             chunks: Vec::new(),
             drafts: Vec::new(),
             recordings: Vec::new(),
@@ -165,7 +165,7 @@ impl<'a> HostileHost<'a> {
     }
 
     fn start_first_machines(&mut self) {
-        for family in [FIRST_GROUP, SECOND_GROUP, STRANGER] {
+        for family in [FIRST_BUILD, SECOND_BUILD, STRANGER] {
             let keyring = self.keyrings.iter().find(|it| it.0 == family).map(|it| it.1.clone());
             let state = self.start(family, keyring);
             self.catch_up(&state).unwrap();
@@ -173,21 +173,20 @@ impl<'a> HostileHost<'a> {
     }
 
     fn close_on_the_ledger(&mut self) {
-        for (_, key) in &self.deployment.upload_keys {
-            let closing = Closing::Frozen { mark: Hash::default(), uploads: 0 };
-            self.ledger.append(Entry::Close(Close { key: *key, slots: hours(), closing }));
+        for (family, key) in &self.deployment.upload_keys {
+            self.name_checkpoints(*family, *key);
         }
         self.move_time_to(hours().end.time() + GRACE_SECONDS);
     }
 
     fn move_time_to(&mut self, time: u64) {
         self.ledger.time = time;
-        self.checkpoints.push(self.ledger.cosigned_by(QUORUM));
+        self.heads.push(self.ledger.cosigned_by(QUORUM));
     }
 
     pub fn log(&mut self, entry: Entry) {
         self.ledger.append(entry);
-        self.checkpoints.push(self.ledger.cosigned_by(QUORUM));
+        self.heads.push(self.ledger.cosigned_by(QUORUM));
     }
 
     /// Mostly one that holds counts.
@@ -208,20 +207,20 @@ impl<'a> HostileHost<'a> {
         let (machine, started) = Machine::start(self.deployment, family, keyring, self.view.clone());
         self.log(Entry::Nonce(started.nonce));
         let (id, process) = (self.states.len() as StateId, self.processes.len());
-        machine.call::<()>(Request::NewState(id)).unwrap();
+        machine.call::<()>(Request::Load(id, None)).unwrap();
         let came_later = self.ledger.time >= expiry();
-        self.processes.push(Process { machine: machine.clone(), came_later, has_seen_expiry: false });
-        self.states.push(State { id, machine, process, log_size: 0 });
+        self.processes.push(Process { log_size: 0, came_later, has_seen_expiry: false });
+        self.states.push(State { id, machine, process, counted: Counted::new() });
         self.states[id as usize].clone()
     }
 
-    /// A clone, from any keyring that was ever saved. It is shown any checkpoint, and asked to open uploads.
+    /// A clone, from any keyring that was ever saved. It is shown any head of the ledger, and asked to open uploads.
     fn restart(&mut self) -> Option<()> {
         let family = self.any_state()?.machine.family;
         let (_, keyring) = self.dice.mostly(&self.keyrings, |keyring| keyring.0 == family)?;
         let state = self.start(family, Some(keyring));
-        let checkpoint = self.dice.any(&self.checkpoints)?;
-        self.follow(&state, &checkpoint);
+        let head = self.dice.any(&self.heads)?;
+        self.follow(&state, &head);
         self.open_in(&state)
     }
 
@@ -238,15 +237,20 @@ impl<'a> HostileHost<'a> {
         Some(())
     }
 
+    fn erase_released_counts(&mut self) -> Option<()> {
+        self.any_state()?.machine.call(Request::EraseReleasedCounts).map(|_: BTreeMap<SealingKeyId, Day>| ())
+    }
+
     fn pass_keys(&mut self) -> Option<()> {
         let taker = self.dice.any(&self.states)?;
+        let is_careless = self.dice.percent(30);
         let giver =
-            self.dice.mostly(&self.states, |it| it.machine.family.group == taker.machine.family.group)?;
+            self.dice.mostly(&self.states, |it| is_careless || it.machine.family == taker.machine.family)?;
         let mut link = Link::to(&giver.machine, Request::GiveKeys);
         let taken: Option<()> = taker.machine.converse(Request::TakeKeys, |ask| link.carry(ask));
         self.recordings.push(link.hang_up(&self.view));
         taken?;
-        assert!(taker.machine.family == giver.machine.family, "keys passed to another build or group");
+        assert!(taker.machine.family == giver.machine.family, "keys passed to another build");
         // Freshness does not claim to stop a host who keeps an enclave running, and withholds the time from it.
         let Process { came_later, has_seen_expiry, .. } = self.processes[giver.process];
         self.processes[taker.process].came_later &= came_later;
@@ -255,20 +259,19 @@ impl<'a> HostileHost<'a> {
     }
 
     pub fn catch_up(&mut self, state: &State) -> Option<()> {
-        self.follow(state, &self.checkpoints.last()?.clone())
+        self.follow(state, &self.heads.last()?.clone())
     }
 
-    fn follow_any_checkpoint(&mut self) -> Option<()> {
-        let (state, checkpoint) = (self.any_state()?, self.dice.any(&self.checkpoints)?);
-        self.follow(&state, &checkpoint)
+    fn follow_any_head(&mut self) -> Option<()> {
+        let (state, head) = (self.any_state()?, self.dice.any(&self.heads)?);
+        self.follow(&state, &head)
     }
 
-    pub fn follow(&mut self, state: &State, checkpoint: &Cosigned) -> Option<()> {
-        let log_size = &mut self.states[state.id as usize].log_size;
-        let summary: StateSummary =
-            state.machine.call(Request::Follow(state.id, checkpoint.update_after(*log_size)))?;
-        *log_size = summary.log_size;
-        self.processes[state.process].has_seen_expiry |= checkpoint.ledger.time >= expiry();
+    pub fn follow(&mut self, state: &State, head: &Cosigned) -> Option<()> {
+        let process = &mut self.processes[state.process];
+        state.machine.call::<()>(Request::FollowLog(head.update_after(process.log_size)))?;
+        process.log_size = process.log_size.max(head.ledger.entries.len() as u64);
+        process.has_seen_expiry |= head.ledger.time >= expiry();
         Some(())
     }
 
@@ -284,10 +287,9 @@ impl<'a> HostileHost<'a> {
         let uploads: Vec<_> = (0..=self.dice.below(6))
             .filter_map(|_| self.dice.mostly(&numbers, |number| all[*number].family == family))
             .collect();
-        let opened: Option<Opened> = state.machine.call(Request::Open {
-            state: state.id,
+        let opened: Option<Sections> = state.machine.call(Request::OpenSections {
             keys: self.deployment.upload_keys.iter().map(|key| key.1).collect(),
-            sealing_key: self.sealing_key_of(family),
+            first_slot: hours().start.plus(self.dice.percent(10).into()),
             uploads: uploads.iter().map(|number| all[*number].with(self.contents)).collect(),
         });
         let process = &self.processes[state.process];
@@ -298,30 +300,35 @@ impl<'a> HostileHost<'a> {
             self.judge.note(Event::ExpiredKeyRefused);
             return None;
         }
-        let Opened { commands, receipt_keys, .. } = opened?;
-        for command in &commands {
-            self.commands.push((family, command.clone()));
-            for state in self.states.clone().iter().filter(|it| it.machine.family == family) {
-                self.dice.percent(70).then(|| self.count(state, command));
+        let Sections { outcomes, sections, late_uploads } = opened?;
+        self.view.borrow_mut().push(format!("{outcomes:?} {late_uploads}"));
+        for OpenedSection { header, uploads: receipts, sealed } in sections {
+            for (place, it) in &receipts {
+                let check = |receipt: Receipt| all[uploads[*place]].receipt_key.check(&receipt);
+                let expected = [Verdict::Saved, Verdict::Refused, Verdict::Closed].map(Some);
+                assert_eq!([it.saved, it.not_counted, it.closed].map(check), expected, "a receipt is false");
+                self.judge.note(Event::ReceiptWritten);
             }
+            let Some(sealed) = sealed else { continue };
+            let uploads = receipts.iter().map(|(place, _)| uploads[*place]).collect();
+            let section = Section { family, header, sealed, uploads };
+            for state in self.states.clone().iter().filter(|it| it.machine.family == family) {
+                self.dice.percent(70).then(|| self.count(state, &section));
+            }
+            self.sections.push(section);
         }
-        let machine = self.processes[state.process].machine.clone();
-        self.batches.push(Batch { machine, uploads, commands, receipt_keys });
         Some(())
     }
 
-    fn count(&mut self, state: &State, command: &Sealed) -> Option<()> {
-        let counted: Counted = state.machine.call(Request::Count(state.id, command.clone()))?;
-        self.view.borrow_mut().push(format!("{:?} {:?}", counted.new_uploads, counted.summary));
-        self.verdicts.push((command.bytes.clone(), counted.verdicts));
-        let looked_up = state.machine.call(Request::LookUp(state.id, command.clone()));
-        self.verdicts.extend(looked_up.map(|verdicts| (command.bytes.clone(), verdicts)));
+    fn count(&mut self, state: &State, section: &Section) -> Option<()> {
+        let uses: Uses = state.machine.call(section.request(state.id))?;
+        self.judge.check_uses(&mut self.states[state.id as usize].counted, &section.uploads, uses);
         Some(())
     }
 
     pub fn count_in(&mut self, state: &State) -> Option<()> {
-        let (_, command) = self.dice.mostly(&self.commands, |it| it.0 == state.machine.family)?;
-        self.count(state, &command)
+        let section = self.dice.mostly(&self.sections, |it| it.family == state.machine.family)?;
+        self.count(state, &section)
     }
 
     fn count_anywhere(&mut self) -> Option<()> {
@@ -330,50 +337,34 @@ impl<'a> HostileHost<'a> {
     }
 
     fn count_in_two_lanes(&mut self) -> Option<()> {
-        let (family, command) = self.dice.any(&self.commands)?;
-        let State { id, machine: Machine { enclave, .. }, .. } = self.state_of(family)?;
-        let count = || enclave.answer(Request::Count(id, command.clone()), &mut Answers(|_| Bytes::new()));
-        thread::scope(|scope| drop([scope.spawn(count), scope.spawn(count)]));
-        Some(())
-    }
-
-    fn write_receipts(&mut self) -> Option<()> {
-        let Batch { machine, uploads, commands, receipt_keys } = self.dice.any(&self.batches)?;
-        let is_careless = self.dice.percent(40);
-        let choose =
-            |command: &Sealed| self.dice.mostly(&self.verdicts, |it| is_careless || it.0 == command.bytes);
-        let chosen: Vec<_> = commands.iter().map(choose).collect();
-        let is_mismatched =
-            zip(&commands, &chosen).any(|(command, it)| it.as_ref().is_some_and(|it| it.0 != command.bytes));
-        let verdicts = chosen.into_iter().map(|it| Some(it?.1)).collect();
-        let receipts: Option<Vec<(usize, Receipt)>> =
-            machine.call(Request::WriteReceipts { receipt_keys, verdicts });
-        if is_mismatched {
-            assert!(receipts.is_none(), "receipts were written from another command's verdicts");
-            self.judge.note(Event::MismatchedVerdictsRefused);
-        }
-        for (place, receipt) in receipts? {
-            let verdict = self.deployment.uploads[uploads[place]].receipt_key.check(&receipt);
-            assert!(verdict.is_some(), "a receipt is for another upload");
-            self.judge.note(Event::ReceiptWritten);
+        let section = self.dice.any(&self.sections)?;
+        let State { id, machine: Machine { enclave, .. }, .. } = self.state_of(section.family)?;
+        let count = || enclave.answer(section.request(id), &mut Answers(|_| Bytes::new()));
+        let answers =
+            thread::scope(|scope| [(); 2].map(|()| scope.spawn(count)).map(|lane| lane.join().unwrap()));
+        let mut both = Vec::from_iter(answers.into_iter().flatten().map(|it| decode::<Uses>(&it).unwrap()));
+        both.sort_by_key(|uses| uses.repeats);
+        for uses in both {
+            self.judge.check_uses(&mut self.states[id as usize].counted, &section.uploads, uses);
         }
         Some(())
     }
 
-    /// Closes an hour early, or none. Forgetting the days before today ends a chunk of ids, and sometimes today goes too.
-    fn close_anything(&mut self) -> Option<()> {
-        let state = self.any_state()?;
-        let slots =
-            Slots::starting(self.dice.any(&Vec::from_iter(hours().iter()))?, self.dice.percent(30).into());
-        let day = if self.dice.percent(10) { Day(TODAY.0 + 1) } else { TODAY };
-        let forget_before = self.dice.percent(80).then_some(day);
-        self.close(&state, slots, forget_before)
+    /// Gives one section the slot, key or offer of another.
+    fn count_under_another_header(&mut self) -> Option<()> {
+        let section = self.dice.any(&self.sections)?;
+        let header = self.dice.mostly(&self.sections, |it| it.family == section.family)?.header;
+        let state = self.state_of(section.family).filter(|_| header != section.header)?;
+        let uses: Option<Uses> = state.machine.call(Section { header, ..section }.request(state.id));
+        assert!(uses.is_none(), "a section was counted under another's header");
+        self.judge.note(Event::RelabelledSectionRefused);
+        Some(())
     }
+}
 
-    pub fn close(&mut self, state: &State, slots: Slots, forget_before: Option<Day>) -> Option<()> {
-        let keys = self.deployment.upload_keys.iter();
-        let slots = keys.flat_map(|(_, key)| slots.iter().map(|slot| (*key, slot))).collect();
-        state.machine.call(Request::Close { state: state.id, slots, forget_before }).map(|_: StateSummary| ())
+impl Section {
+    fn request(&self, state: StateId) -> Request {
+        Request::CountSections(state, vec![(self.header, self.sealed.clone())])
     }
 }
 

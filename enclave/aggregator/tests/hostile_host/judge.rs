@@ -4,19 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use aggregator::{
     Request,
-    api::{Sealed, StateId, StateSummary},
+    api::{KeyringSummary, LOG, Sealed, Uses},
 };
 use bytes::Bytes;
-use protocol::{AttestedRelease, Entry, Hash, Job, ReleaseEntry, Slots, decode};
+use protocol::{AttestedRelease, Day, Entry, Hash, Job, PublicKey, ReleaseEntry, Slot, Slots, decode};
 
 use crate::{
     deployment::{Contents, Deployment, STRANGER},
     ledger::{Ledger, QUORUM},
-    machine::Machine,
+    machine::{Machine, View},
 };
 
-/// The host never uses this state.
-const JUDGES_STATE: StateId = StateId::MAX;
+/// The numbers of the uploads that one history of requests has counted.
+pub type Counted = BTreeSet<usize>;
 
 /// Something that the schedules must reach often, if their passing is to mean anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,9 +25,10 @@ pub enum Event {
     LargeDraftWithUploads,
     RangeReleasedWithUploads,
     RivalDraftRefused,
-    SnapshotRestored,
+    CheckpointLoaded,
     SpliceRefused,
-    MismatchedVerdictsRefused,
+    RelabelledSectionRefused,
+    RepeatPassedOver,
     ReceiptWritten,
     ExpiredKeyRefused,
 }
@@ -35,14 +36,15 @@ pub enum Event {
 pub type Events = BTreeMap<Event, u64>;
 
 impl Event {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::SmallDraftWithUploads,
         Self::LargeDraftWithUploads,
         Self::RangeReleasedWithUploads,
         Self::RivalDraftRefused,
-        Self::SnapshotRestored,
+        Self::CheckpointLoaded,
         Self::SpliceRefused,
-        Self::MismatchedVerdictsRefused,
+        Self::RelabelledSectionRefused,
+        Self::RepeatPassedOver,
         Self::ReceiptWritten,
         Self::ExpiredKeyRefused,
     ];
@@ -52,30 +54,48 @@ pub struct Judge<'a> {
     deployment: &'a Deployment,
     contents: Contents,
     released: BTreeMap<(Hash, Slots), Bytes>,
+    /// What the checkpoint holds that the ledger names for each key and slot.
+    pub named: BTreeMap<(PublicKey, Slot), Counted>,
     pub events: Events,
 }
 
 impl<'a> Judge<'a> {
     pub fn new(deployment: &'a Deployment, contents: Contents) -> Self {
-        Self { deployment, contents, released: BTreeMap::new(), events: Events::new() }
+        Self {
+            deployment,
+            contents,
+            released: BTreeMap::new(),
+            named: BTreeMap::new(),
+            events: Events::new(),
+        }
     }
 
     pub fn note(&mut self, event: Event) {
         *self.events.entry(event).or_default() += 1;
     }
 
+    /// For a state that had `counted` some uploads, and has now said `uses` of a section with these `uploads`.
+    pub fn check_uses(&mut self, counted: &mut Counted, uploads: &[usize], uses: Uses) {
+        let first = uploads.iter().filter(|number| counted.insert(**number)).count();
+        let expected = Uses { first: first as u64, repeats: (uploads.len() - first) as u64 };
+        assert_eq!(uses, expected, "one of the uploads {uploads:?} was counted twice, or not at all");
+        if uses.repeats > 0 {
+            self.note(Event::RepeatPassedOver);
+        }
+    }
+
     /// The host could have had any draft charged, so each is checked. To read it, the judge does what the host cannot:
-    /// it has the witnesses cosign another history, in which this draft was the one.
+    /// it has the witnesses cosign another history, in which this draft was the one, and shows that to a clone.
     pub fn check_draft(&mut self, machine: &Machine, entry: ReleaseEntry, numbers: Sealed) {
         let job = self.deployment.jobs.iter().find(|job| job.id() == entry.job).unwrap();
-        let machine = machine.unseen();
+        let (keyring, _): (Bytes, KeyringSummary) =
+            machine.unseen().call(Request::SaveKeyring { drop_before: Day(0) }).unwrap();
+        let (machine, _) = Machine::start(self.deployment, machine.family, Some(keyring), View::default());
         let mut fork = Ledger { entries: Vec::new(), time: self.deployment.ledger.time };
         fork.append(Entry::Job(Job::clone(job)));
         fork.append(Entry::Release(entry));
-        machine.call::<()>(Request::NewState(JUDGES_STATE)).unwrap();
-        let follow = Request::Follow(JUDGES_STATE, fork.cosigned_by(QUORUM).update_after(0));
-        machine.call::<StateSummary>(follow).unwrap();
-        let blob: Bytes = machine.call(Request::Reveal(JUDGES_STATE, entry, numbers)).unwrap();
+        machine.call::<()>(Request::FollowLog(fork.cosigned_by(QUORUM).update_after(0))).unwrap();
+        let blob: Bytes = machine.call(Request::Reveal(LOG, entry, numbers)).unwrap();
 
         if self.check_uploads_in(entry, &blob) > 0 {
             assert!(machine.family != STRANGER, "counts reached a build that is not a reader");
@@ -110,6 +130,13 @@ impl<'a> Judge<'a> {
             assert!(entry.slots.contains(upload.slot), "upload {number} was counted outside its slot");
             assert_eq!(row.values[1], self.contents.count(number).into(), "upload {number} was altered");
         }
+        let last_slot = entry.slots.iter().last().unwrap();
+        let is_due = |number: &usize| {
+            let upload = &self.deployment.uploads[*number];
+            entry.slots.contains(upload.slot) && self.named[&(upload.key, last_slot)].contains(number)
+        };
+        let due = Counted::from_iter((0..self.deployment.uploads.len()).filter(is_due));
+        assert_eq!(numbers, due, "these are not the uploads of the checkpoints that the ledger names");
         numbers.len()
     }
 }

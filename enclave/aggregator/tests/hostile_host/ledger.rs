@@ -58,7 +58,7 @@ impl Ledger {
 }
 
 impl Cosigned {
-    /// For a state that holds the first `known` entries.
+    /// For an enclave that holds the first `known` entries.
     pub fn update_after(&self, known: u64) -> LogUpdate {
         let entries = self.ledger.entries.iter().skip(known as usize).cloned().collect();
         LogUpdate { checkpoint: self.note.clone(), size: self.ledger.entries.len() as u64, entries }

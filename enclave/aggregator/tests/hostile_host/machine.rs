@@ -9,7 +9,7 @@ use std::{
 
 use aggregator::{
     Enclave, Host, Request,
-    api::{Ask, Refusal, Setup, Started},
+    api::{Ask, NODES, Refusal, Setup, Started},
 };
 use bytes::Bytes;
 use protocol::{Hash, encode};
@@ -55,9 +55,9 @@ impl Machine {
         keyring: Option<Bytes>,
         view: View,
     ) -> (Self, Started) {
-        let hardware = deployment.chip.pretend(family.build, &deployment.encoded_trust()).unwrap();
+        let hardware = deployment.chip.pretend(family.0, &deployment.encoded_trust()).unwrap();
         let chip_endorsements = vec![deployment.chip_endorsement.clone()];
-        let setup = Setup { group: family.group, keyring, chip_endorsements };
+        let setup = Setup { group: NODES, keyring, chip_endorsements };
         let (enclave, started) = Enclave::start(hardware, setup).unwrap();
         (Self { enclave: Arc::new(enclave), family, view }, started)
     }

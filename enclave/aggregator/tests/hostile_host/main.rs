@@ -1,16 +1,16 @@
-//! A hostile host gives any command, snapshot part or partial aggregate to any clone, in any order.
+//! A hostile host gives any section, part of a checkpoint or partial aggregate to any clone, in any order.
 //!
 //! Each seed is one schedule of the [`host`]'s moves against real enclaves, and the [`judge`] checks all that comes out.
 //! `HOSTILE_SEEDS=10000` runs more of them, and `HOSTILE_SEEDS=7..8` runs one. A seed fixes the moves, but not the enclaves'
-//! own randomness, so the order of keys within a snapshot or a release can differ from one run to the next.
+//! own randomness, so the order of keys within a checkpoint or a release can differ from one run to the next.
 
+mod checkpoints;
 mod deployment;
 mod host;
 mod judge;
 mod ledger;
 mod machine;
 mod releases;
-mod snapshots;
 
 use std::{
     iter::zip,

@@ -2,7 +2,7 @@
 
 use aggregator::{
     Request,
-    api::{Ask, PartialId, Sealed, Source},
+    api::{Ask, LOG, PartialId, Sealed, Source},
 };
 use bytes::Bytes;
 use protocol::{Entry, Hash, ReleaseEntry, Slots};
@@ -35,7 +35,7 @@ impl HostileHost<'_> {
         self.dice.percent(85).then(|| self.catch_up(&state));
         // With too little memory for the cells, the sort goes through the host's hands.
         let sort_memory_bytes = self.dice.any(&[0, 200, 400, 1 << 20])?;
-        let request = Request::PrepareRelease { state: state.id, job, slots, sort_memory_bytes };
+        let request = Request::PrepareRelease { state: LOG, job, slots, sort_memory_bytes };
 
         let (mut link, mut tiles) = (Link::reflecting(), Vec::<(usize, Bytes)>::new());
         let (swaps_tiles, mut connections) = (self.dice.percent(15), 0);
@@ -47,7 +47,7 @@ impl HostileHost<'_> {
                 self.recordings.push(std::mem::replace(&mut link, next).hang_up(&self.view));
                 answer(&source)
             }
-            Ask::Chunk(_, name) => answer(&self.chunk_of_cells(name).unwrap_or_default()),
+            Ask::Chunk(_, name) => answer(&self.any_chunk(name).unwrap_or_default()),
             Ask::Room(_) => answer(&()),
             Ask::WriteTile(place, tile) => answer(&tiles.push((place, tile))),
             Ask::ReadTile(_) if swaps_tiles && self.dice.percent(20) => {
@@ -87,23 +87,16 @@ impl HostileHost<'_> {
         };
         let family = self.deployment.family_of(given.key);
         let is_here =
-            given == wanted && self.dice.percent(if family == asker.machine.family { 80 } else { 5 });
-        let giver = if is_here { asker.clone() } else { self.state_of(family).unwrap() };
-        self.dice.percent(85).then(|| self.close(&giver, given.slots, None));
+            given == wanted && self.dice.percent(if family == asker.machine.family { 60 } else { 5 });
+        let mut giver = if is_here { asker.clone() } else { self.state_of(family).unwrap() };
+        if self.dice.percent(90) {
+            self.dice.percent(85).then(|| self.catch_up(&giver));
+            giver = self.load_named(&giver, given).unwrap_or(giver);
+        }
         match is_here {
-            true => (Source::Here, Link::reflecting()),
+            true => (Source::In(giver.id), Link::reflecting()),
             false => (Source::Peer, Link::to(&giver.machine, Request::GivePartial(giver.id, given))),
         }
-    }
-
-    /// Mostly the chunk `name`, from whichever clone has one of that name.
-    fn chunk_of_cells(&mut self, name: Hash) -> Option<Bytes> {
-        if self.stored(name).is_none() {
-            let seal =
-                |state: &State| state.machine.call::<Option<Bytes>>(Request::SealChunk(state.id, name))?;
-            self.chunks.extend(self.states.iter().find_map(seal).map(|sealed| (name, sealed)));
-        }
-        self.dice.mostly(&self.chunks, |chunk| chunk.0 == name).map(|chunk| chunk.1)
     }
 
     /// Logs a draft's entry, whether or not its range has one, and asks for its numbers.
@@ -124,8 +117,8 @@ impl HostileHost<'_> {
         self.reveal(&state, charged.unwrap_or(draft.entry), draft.numbers)
     }
 
-    /// Shows a state a history in which some draft was charged: with too few witnesses, or under the true checkpoint.
-    pub fn forge_checkpoint(&mut self) -> Option<()> {
+    /// Shows an enclave a history in which some draft was charged: with too few witnesses, or under the true checkpoint.
+    pub fn forge_head(&mut self) -> Option<()> {
         let draft = self.dice.any(&self.drafts)?;
         let (state, forged) = (self.state_of(draft.family)?, self.ledger.rewritten_for(draft.entry));
         let mut checkpoint = match self.dice.percent(50) {
@@ -138,7 +131,7 @@ impl HostileHost<'_> {
     }
 
     fn reveal(&mut self, state: &State, entry: ReleaseEntry, numbers: Sealed) -> Option<()> {
-        let Some(blob) = state.machine.call(Request::Reveal(state.id, entry, numbers)) else {
+        let Some(blob) = state.machine.call(Request::Reveal(LOG, entry, numbers)) else {
             let has_rival = self.ledger.first_for_range_of(&entry).is_some_and(|first| first != entry);
             return has_rival.then(|| self.judge.note(Event::RivalDraftRefused));
         };
