@@ -33,4 +33,4 @@ All 10,120 schedules pass. In 1,351 seals, three named processes had ended and k
 The two seeds that leave a sealer many batches to copy no longer do, since the calls have changed. They are still among the 10,000, and 2643 and 5580 take their place.
 
 **What stays marked.** Keepers that restart together copy peers that are still starting, which are no sources. No keeper can tell that from a restore. So the hours are still marked if they do so while one node is down, or just before it restarts.
-The stores could vouch there: if two of the three have run since they took the segment's first batch, their lists hold every saved batch. That needs a store to say so in its list, and is not built.
+[The stores now vouch there](stores-vouch-for-a-seal.md).

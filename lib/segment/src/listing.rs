@@ -5,8 +5,13 @@ use serde::{Deserialize, Serialize};
 
 /// A set of ballots and indexes, held as runs. A store that has missed nothing lists one run for each ballot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "Vec<Run>")]
-pub struct Listing(Vec<Run>);
+#[serde(try_from = "Vec<Run>", into = "Vec<Run>")]
+pub struct Listing {
+    runs: Vec<Run>,
+    /// Whether the process that lists has run since before the segment opened, and has lost none of its batches. Its list then has
+    /// all that this store ever confirmed, whatever became of any other disk. This is no part of the encoding.
+    pub is_firsthand: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Run {
@@ -23,20 +28,21 @@ impl Listing {
 
     /// Each run's ballot and indexes, in order.
     pub fn runs(&self) -> impl Iterator<Item = (Ballot, std::ops::RangeInclusive<u64>)> {
-        self.0.iter().map(|run| (run.ballot, run.first..=run.last))
+        self.runs.iter().map(|run| (run.ballot, run.first..=run.last))
     }
 
     pub(crate) fn remove(&mut self, ballot: Ballot, index: u64) {
         let Some(place) = self.find(ballot, index) else { return };
-        let run = self.0[place];
+        self.is_firsthand = false;
+        let run = self.runs[place];
         let before = (run.first < index).then(|| Run { last: index - 1, ..run });
         let after = (index < run.last).then(|| Run { first: index + 1, ..run });
-        self.0.splice(place..=place, before.into_iter().chain(after));
+        self.runs.splice(place..=place, before.into_iter().chain(after));
     }
 
     fn find(&self, ballot: Ballot, index: u64) -> Option<usize> {
-        let place = self.0.partition_point(|run| (run.ballot, run.last) < (ballot, index));
-        self.0.get(place).filter(|run| run.ballot == ballot && run.first <= index).map(|_| place)
+        let place = self.runs.partition_point(|run| (run.ballot, run.last) < (ballot, index));
+        self.runs.get(place).filter(|run| run.ballot == ballot && run.first <= index).map(|_| place)
     }
 }
 
@@ -57,7 +63,13 @@ impl FromIterator<(Ballot, u64)> for Listing {
                 _ => runs.push(new),
             }
         }
-        Self(runs)
+        Self { runs, is_firsthand: false }
+    }
+}
+
+impl From<Listing> for Vec<Run> {
+    fn from(listing: Listing) -> Self {
+        listing.runs
     }
 }
 
@@ -66,7 +78,7 @@ impl TryFrom<Vec<Run>> for Listing {
 
     fn try_from(runs: Vec<Run>) -> Result<Self, Self::Error> {
         let is_sound = runs.iter().all(|run| run.first <= run.last) && runs.is_sorted_by(Run::is_apart_from);
-        if is_sound { Ok(Self(runs)) } else { Err("the runs are out of order") }
+        if is_sound { Ok(Self { runs, is_firsthand: false }) } else { Err("the runs are out of order") }
     }
 }
 

@@ -32,6 +32,9 @@ pub struct BatchName {
 /// Why a batch is put, which decides whether it may take a disk's reserve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Purpose {
+    /// It is a segment's first, and its opener has yet to choose the stores. So whichever process takes it
+    /// [has the segment at first hand](crate::Listing::is_firsthand). A nearly full disk refuses it.
+    Open,
     /// It is new. A nearly full disk refuses it.
     Write,
     /// It is a sealer's or a repair's copy. Space is freed only by counting, which may be waiting for this.

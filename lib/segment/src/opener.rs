@@ -37,7 +37,7 @@ impl Opener {
         placement.stores.dedup();
         let batch = Batch::first(segment, Ballot::first(process));
         Self {
-            first: Copies::new(&batch, Purpose::Write, placement.stores.iter().copied()),
+            first: Copies::new(&batch, Purpose::Open, placement.stores.iter().copied()),
             hellos: (0..placement.seats.count()).map(|seat| (seat, Attempt::Due)).collect(),
             stamps: vec![None; placement.seats.count()],
             is_patient: true,

@@ -212,10 +212,17 @@ impl Sealer {
         self.is_unverified = self.tip.is_some()
             && self.committed.is_none()
             && self.began_at.is_none_or(|began_at| self.tip < Some(began_at))
-            && self.unheard.count() >= self.open.seats().quorum();
+            && self.unheard.count() >= self.open.seats().quorum()
+            && !self.stores_vouch();
         self.stores.clear();
         self.unheard = Unheard::default();
         self.stage = Stage::Logging(Attempt::Due);
+    }
+
+    /// Whether every saved batch must be in a list that no restore can have shortened.
+    fn stores_vouch(&self) -> bool {
+        let firsthand = self.stores.values().flatten().filter(|listing| listing.is_firsthand).count();
+        self.open.stores.len() - firsthand < self.open.copies.into()
     }
 
     fn holders(&self, ballot: Ballot, index: u64) -> impl Iterator<Item = NodeId> {

@@ -104,7 +104,11 @@ impl Store {
         let Inner { batches, segments, reserve_bytes, .. } = &*self.0;
         let new = || Arc::new(Queue::new(Log::new(batches.clone(), name.segment), *reserve_bytes));
         let queue = lock(segments).entry(name.segment).or_insert_with(new).clone();
-        queue.put(name, bytes, purpose, room).await
+        queue.clone().put(name, bytes, purpose, room).await?;
+        if purpose == Purpose::Open {
+            queue.log().note_opening();
+        }
+        Ok(())
     }
 
     /// A batch, if it is here.

@@ -42,6 +42,8 @@ struct Index {
     files: BTreeSet<u32>,
     /// Whether `places` covers the files of earlier processes.
     is_loaded: bool,
+    /// See [`Listing::is_firsthand`]. Whatever takes from `places` must clear it.
+    is_firsthand: bool,
     /// Only of durable records.
     places: BTreeMap<(Ballot, u64), Place>,
 }
@@ -109,10 +111,11 @@ impl Log {
             _ => {
                 // It may only have been deleted meanwhile.
                 let _tail = lock(&self.tail);
-                let places = &mut lock(&self.index).places;
+                let Index { places, is_firsthand, .. } = &mut *lock(&self.index);
                 if places.get(&key(&name)) == Some(&place) {
                     tracing::warn!("{} is damaged at byte {}", path.display(), place.offset);
                     places.remove(&key(&name));
+                    *is_firsthand = false;
                 }
                 Err(Error::Damaged)
             }
@@ -120,7 +123,15 @@ impl Log {
     }
 
     pub fn list(&self) -> Result<Listing, Error> {
-        Ok(self.loaded_index()?.places.keys().copied().collect())
+        let index = self.loaded_index()?;
+        let mut listing = Listing::from_iter(index.places.keys().copied());
+        listing.is_firsthand = index.is_firsthand;
+        Ok(listing)
+    }
+
+    /// Notes that this process has stored the first batch for the segment's opener.
+    pub fn note_opening(&self) {
+        lock(&self.index).is_firsthand = true;
     }
 
     pub fn delete(&self) -> Result<(), Error> {
@@ -130,6 +141,7 @@ impl Log {
         for number in files {
             self.folder.remove(self.stem(number))?;
             let mut index = lock(&self.index);
+            index.is_firsthand = false;
             index.files.remove(&number);
             index.places.retain(|_, place| place.file != number);
         }
@@ -154,7 +166,7 @@ impl Log {
             let (files, mut places) = (lock(&self.index).files.clone(), BTreeMap::new());
             // Oldest first, since a later record of one name was written to mend the earlier.
             files.iter().try_for_each(|number| self.scan(*number, &mut places))?;
-            *lock(&self.index) = Index { files, is_loaded: true, places };
+            *lock(&self.index) = Index { files, is_loaded: true, is_firsthand: false, places };
         }
         Ok(tail)
     }

@@ -84,7 +84,7 @@ impl Queue {
     fn admit(&self, put: &Put, new: &mut BTreeMap<BatchName, Bytes>, free: &mut u64) -> Result<bool, Error> {
         let left = free.saturating_sub(size_on_disk(put.bytes.len()) as u64);
         // Even if it is here already: a writer must not go on by way of the copies that repair makes in the reserve.
-        if put.purpose == Purpose::Write && left < self.reserve_bytes {
+        if put.purpose != Purpose::Copy && left < self.reserve_bytes {
             return Err(Error::Full);
         }
         // A copy that cannot be read is written again.

@@ -11,7 +11,7 @@ use transport::{CallError, Client, Method, Problem, Replicas};
 use crate::{
     FileName, MAX_BLOB_BYTES,
     files::to_hex,
-    routes::{ABSENT, root},
+    routes::{ABSENT, FIRSTHAND_HEADER, OPENING, root},
 };
 
 /// One node's [`Store`](crate::Store), with the same calls. Only that very store can make a get say `None`.
@@ -58,8 +58,12 @@ impl Remote {
         bytes: Bytes,
         purpose: Purpose,
     ) -> Result<(), RemoteError> {
-        let kind = if purpose == Purpose::Write { "batches" } else { "copies" };
-        self.call(Method::PUT, &named(kind, &name), bytes).await.map(drop)
+        let path = match purpose {
+            Purpose::Open => format!("{}?{OPENING}", named("batches", &name)),
+            Purpose::Write => named("batches", &name),
+            Purpose::Copy => named("copies", &name),
+        };
+        self.call(Method::PUT, &path, bytes).await.map(drop)
     }
 
     /// A batch, which the caller must still check against its segment's chain.
@@ -69,7 +73,11 @@ impl Remote {
 
     /// Which of a segment's batches it has.
     pub async fn list_batches(&self, segment: SegmentId) -> Result<Listing, RemoteError> {
-        self.list(&named("segments", &segment)).await
+        let path = format!("{}/{}", self.root, named("segments", &segment));
+        let answer = self.servers.call(Method::GET, &path, Bytes::new(), self.timeout).await?.ok()?;
+        let mut listing: Listing = decode(&answer.body).map_err(|_| RemoteError::Garbled)?;
+        listing.is_firsthand = answer.headers.contains_key(FIRSTHAND_HEADER);
+        Ok(listing)
     }
 
     /// The segments that take up space there.

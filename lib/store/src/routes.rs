@@ -5,7 +5,8 @@ use std::time::Duration;
 use axum::{
     Router,
     body::Body,
-    extract::{Path, State},
+    extract::{Path, RawQuery, State},
+    response::{AppendHeaders, IntoResponse},
     routing::{get, put},
 };
 use bytes::Bytes;
@@ -18,6 +19,10 @@ use crate::{FileName, MAX_BLOB_BYTES, Store, files::from_hex};
 
 /// The code with which a store says that it lacks something. No other 404 means that.
 pub(crate) const ABSENT: &str = "absent";
+/// The query of a put for [`Purpose::Open`], and the header of a list that [is firsthand](segment::Listing::is_firsthand).
+/// Earlier releases ignore both.
+pub(crate) const OPENING: &str = "opening";
+pub(crate) const FIRSTHAND_HEADER: &str = "tally-firsthand";
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Answer = Result<Bytes, Problem>;
@@ -25,7 +30,8 @@ type Answer = Result<Bytes, Problem>;
 /// The routes of `node`'s store, for the operator and the `allowed` roles.
 pub fn routes(store: Store, node: NodeId, callers: &Callers, allowed: &'static [Party]) -> Router {
     let at = |rest| format!("{}/{rest}", root(node));
-    let put_batch = |purpose| put(move |store, name, body| put_batch(store, name, body, purpose));
+    let put_batch =
+        |purpose| put(move |store, name, query, body| put_batch(store, name, query, body, purpose));
     let router = Router::new()
         .route(&at("batches/{name}"), put_batch(Purpose::Write).get(get_batch))
         .route(&at("copies/{name}"), put_batch(Purpose::Copy))
@@ -46,9 +52,11 @@ pub(crate) fn root(node: NodeId) -> String {
 async fn put_batch(
     store: State<Store>,
     name: Path<String>,
+    RawQuery(query): RawQuery,
     body: Body,
     purpose: Purpose,
 ) -> Result<(), Problem> {
+    let purpose = if query.as_deref() == Some(OPENING) { Purpose::Open } else { purpose };
     let name = parse(&name)?;
     let bytes = read_body(body, MAX_BATCH_BYTES, BODY_TIMEOUT).await?;
     Ok(store.put_batch(name, bytes, purpose).await?)
@@ -58,8 +66,9 @@ async fn get_batch(store: State<Store>, name: Path<String>) -> Answer {
     present(store.get_batch(parse(&name)?).await?)
 }
 
-async fn list_batches(store: State<Store>, segment: Path<String>) -> Answer {
-    Ok(encode(&store.list_batches(parse(&segment)?).await?).into())
+async fn list_batches(store: State<Store>, segment: Path<String>) -> Result<impl IntoResponse, Problem> {
+    let listing = store.list_batches(parse(&segment)?).await?;
+    Ok((AppendHeaders(listing.is_firsthand.then_some((FIRSTHAND_HEADER, "1"))), encode(&listing)))
 }
 
 async fn delete_segment(store: State<Store>, segment: Path<String>) -> Result<(), Problem> {

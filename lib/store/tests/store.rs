@@ -302,6 +302,25 @@ fn damage_costs_only_the_batch_that_it_strikes_and_a_put_mends_it() {
 }
 
 #[test]
+fn a_list_is_firsthand_only_from_the_process_that_the_opener_reached_and_until_it_loses_a_batch() {
+    let folder = tempdir().unwrap();
+    let are_firsthand = async |store: &Store| {
+        let lists = join_all([1, 2, 3].map(|number| store.list_batches(segment(number)))).await;
+        Vec::from_iter(lists.into_iter().map(|it| it.unwrap().is_firsthand))
+    };
+    run(folder.path(), async |store| {
+        for (number, purpose) in [(1, Purpose::Open), (2, Purpose::Open), (3, Purpose::Write)] {
+            store.put_batch(name(number, 0), bytes(name(number, 0)), purpose).await.unwrap();
+        }
+        assert_eq!(are_firsthand(&store).await, [true, true, false]);
+        flip(&files(folder.path(), "batches")[0], 200);
+        assert_eq!(store.get_batch(name(1, 0)).await, Err(Error::Damaged));
+        assert_eq!(are_firsthand(&store).await, [false, true, false]);
+    });
+    assert_eq!(run(folder.path(), async |store| are_firsthand(&store).await), [false; 3]);
+}
+
+#[test]
 fn an_unreadable_block_costs_only_its_batch() {
     let folder = tempdir().unwrap();
     run(folder.path(), async |store| {

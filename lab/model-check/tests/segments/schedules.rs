@@ -68,6 +68,7 @@ fn play(seeds: Range<u64>) {
         "excused",
         "unverified",
         "vouched for by descendants",
+        "vouched for by stores",
     ] {
         assert!(totals.contains_key(what), "nothing was {what}");
     }
@@ -117,6 +118,8 @@ struct World {
     processes: BTreeMap<ProcessId, Process>,
     /// Each with an old copy of its disk.
     stores: Vec<(Store, Store)>,
+    /// The segments that each store's present process has at first hand.
+    firsthand: BTreeSet<(usize, SegmentId)>,
     keepers: Vec<(Keeper, Stored)>,
     keeper_processes: Vec<ProcessId>,
     ancestries: [Ancestry; 4],
@@ -129,7 +132,7 @@ struct World {
     /// Those that reached the ledger before their segment's first slot was finished.
     marks: Vec<Vote>,
     finished: Vec<Contents>,
-    /// The seals that were not called unverified, though their sealers had not written the segments. Only keepers can vouch for those.
+    /// The seals that were not called unverified, though their sealers had not written the segments. Keepers or stores vouch for those.
     vouched_for: BTreeSet<(SegmentId, Vote)>,
     /// When a sealer last gave a store a batch that it lacked.
     last_copied: Time,
@@ -165,6 +168,7 @@ impl World {
             full: BTreeMap::new(),
             processes: BTreeMap::new(),
             stores: vec![Default::default(); nodes],
+            firsthand: BTreeSet::new(),
             keepers: (0..4).map(keeper).collect(),
             keeper_processes: (0..4).map(ProcessId).collect(),
             ancestries: Default::default(),
@@ -266,10 +270,7 @@ impl World {
         for (segment, tip) in &self.vouched_for {
             let chain = BTreeSet::from_iter(self.library.chain(Some(*tip)).map(|batch| batch.name()));
             let lacking = self.saved.keys().find(|name| name.segment == *segment && !chain.contains(name));
-            assert_eq!(
-                lacking, None,
-                "seed {seed}: keepers vouched for a short seal, whatever was forgotten"
-            );
+            assert_eq!(lacking, None, "seed {seed}: a short seal was vouched for, whatever was forgotten");
         }
         let marked = self.marks.iter().flat_map(|tip| self.library.chain(Some(*tip)));
         let marked = BTreeSet::from_iter(marked.map(|batch| batch.name()));
@@ -378,6 +379,7 @@ impl World {
 
     fn restore_store(&mut self, node: usize) {
         if self.forgetting != Forgetting::KeepersAndFewStores || node < self.stores.len() / 2 {
+            self.firsthand.retain(|it| it.0 != node);
             let (store, old) = &mut self.stores[node];
             *store = if self.random.random() { old.clone() } else { Store::default() };
         }
@@ -473,11 +475,28 @@ impl World {
                 let named = self.ledger.get(*segment).unwrap().open().keepers.iter().flatten();
                 let have_ended = named.filter(|it| !self.keeper_processes.contains(it)).count() >= 3;
                 if self.vouched_for.insert((*segment, *tip)) && have_ended {
-                    self.count("vouched for by descendants");
+                    let descend = self.has_descendants(*segment);
+                    self.count(if descend { "vouched for by descendants" } else { "vouched for by stores" });
                 }
             }
             _ => {}
         }
+    }
+
+    /// Whether enough of the keepers that run now descend from those that `segment` names to meet every quorum.
+    fn has_descendants(&mut self, segment: SegmentId) -> bool {
+        let lineage = |seat: usize| match self.ancestries[seat]
+            .handle(&mut self.keepers[seat].0, register::Request::Lineage)
+            .outcome
+        {
+            register::Outcome::Lineage(lineage) => Some(lineage),
+            _ => None,
+        };
+        let lineages = Vec::from_iter((0..4).filter_map(lineage));
+        let named = self.ledger.get(segment).unwrap().open().keepers.iter().enumerate();
+        let named = named.filter_map(|(seat, process)| Some((seat, (*process)?))).collect();
+        let counted = register::Lineage::descendants(lineages.iter(), named, Seats::Four);
+        (0..4).filter(|seat| counted.contains(&(*seat, self.keeper_processes[*seat]))).count() >= 2
     }
 
     fn poll_keeper(&mut self, seat: usize) {
@@ -496,7 +515,7 @@ impl World {
                 let is_cut =
                     node.and_then(|node| self.cut.get(&(node, server))).is_some_and(|it| self.now < *it);
                 let reply = if is_lost || is_cut { None } else { self.serve(server, &call.request) };
-                let reply = reply.filter(|_| !is_reply_lost);
+                let reply = self.note_firsthand(&call.request, reply, is_stray).filter(|_| !is_reply_lost);
                 let delay = if reply.is_none() && self.random.random() { TIMEOUT } else { self.delay(false) };
                 (!is_stray).then(|| self.schedule(delay, Event::Reply(id, call, reply)));
             }
@@ -527,10 +546,29 @@ impl World {
         }
     }
 
+    /// A stray copy of an opener's put may come after the segment has opened. On a real connection, it can reach no later process.
+    fn note_firsthand(
+        &mut self,
+        request: &Request,
+        mut reply: Option<Reply>,
+        is_stray: bool,
+    ) -> Option<Reply> {
+        match (request, &mut reply) {
+            (Request::Put(store, name, _, Purpose::Open), Some(_)) if !is_stray => {
+                self.firsthand.insert((store.0 as usize, name.segment));
+            }
+            (Request::List(store, segment), Some(Reply::Listed(listing))) => {
+                listing.is_firsthand = self.firsthand.contains(&(store.0 as usize, *segment));
+            }
+            _ => {}
+        }
+        reply
+    }
+
     fn serve(&mut self, server: Server, request: &Request) -> Option<Reply> {
         match (server, request) {
             _ if self.is_down(server) => None,
-            (Server::Store(store), Request::Put(_, name, _, Purpose::Write))
+            (Server::Store(store), Request::Put(_, name, _, Purpose::Open | Purpose::Write))
                 if self.full.get(&store).is_some_and(|it| self.now < *it)
                     && !self.stores[store].0.0.contains_key(name) =>
             {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use futures_util::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use ledger_client::unverified;
 use register::{Outcome, Seats};
-use segment::{Call, NodeId, Record, Reply, Request};
+use segment::{Call, NodeId, Purpose, Record, Reply, Request};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
@@ -109,7 +109,11 @@ async fn ask(node: &Node, request: &Request) -> Result<Reply, Setback> {
         |id: &NodeId, timeout| node.store_of(*id, timeout).ok_or("it is lost, or not in the configuration");
     Ok(match request {
         Request::Put(id, name, bytes, purpose) => {
-            store(id, STORE_TIMEOUT)?.put_batch(*name, bytes.clone(), *purpose).await?;
+            // A connection reaches only the process that took it. But the ledger, which passes on a copy's puts, might hand one to
+            // a process that began after the segment had opened.
+            let is_passed_on = *purpose == Purpose::Open && node.copies.is_copy();
+            let purpose = if is_passed_on { Purpose::Write } else { *purpose };
+            store(id, STORE_TIMEOUT)?.put_batch(*name, bytes.clone(), purpose).await?;
             Reply::Done
         }
         Request::Get(id, name) => Reply::Got(store(id, STORE_TIMEOUT)?.get_batch(*name).await?),
