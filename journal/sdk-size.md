@@ -20,6 +20,7 @@ Nothing had been checking, and the list of public suffixes had arrived since.
 | Identical functions folded by the linker | 2,967,744 |
 | Inquiries, and every late action | 3,009,088 |
 | AWS-LC without tables for unwinding | 2,932,832 |
+| [RustCrypto and dalek](portable-cryptography.md) in place of AWS-LC | 2,600,744 |
 
 We had expected more of `"z"` than 85 KB. The large items were tables: AWS-LC's assembly for Curve25519 comes in two variants, each with two tables of 48 KB.
 

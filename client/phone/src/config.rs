@@ -1,6 +1,6 @@
 //! What ships inside the app, and so is beyond the operator's reach.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use protocol::{Endorsers, Trust};
 use tlog::Hash;
@@ -168,7 +168,7 @@ impl Config {
             inquires: true,
             is_first_installation: false,
             schema: None,
-            clock: Some(Arc::new(SystemClock(Instant::now()))),
+            clock: Some(Arc::new(SystemClock::default())),
         }
     }
 }

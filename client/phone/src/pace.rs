@@ -13,11 +13,10 @@
 
 use std::{
     hint::black_box,
+    sync::OnceLock,
     thread,
     time::{Duration, Instant, SystemTime},
 };
-
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Config, Value, padding::encoded_len};
 
@@ -58,8 +57,9 @@ pub trait Clock: Send + Sync {
     fn spin_until(&self, _time: Duration) {}
 }
 
-/// The clock of a real phone, counted from this instant.
-pub(crate) struct SystemClock(pub Instant);
+/// The clock of a real phone, counted from its first reading. WebAssembly has none, and must bring [its own](Config::with_clock).
+#[derive(Default)]
+pub(crate) struct SystemClock(OnceLock<Instant>);
 
 /// When work that can be abandoned must stop, to leave time for tidying up. Like the fixed time, it goes by the processor's
 /// time, so a stall costs no work.
@@ -74,7 +74,7 @@ struct Limit<'a> {
 
 impl Clock for SystemClock {
     fn now(&self) -> Duration {
-        self.0.elapsed()
+        self.0.get_or_init(Instant::now).elapsed()
     }
 
     fn sleep_until(&self, time: Duration) {
@@ -85,8 +85,9 @@ impl Clock for SystemClock {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
+    #[cfg(not(target_family = "wasm"))]
     fn processor_time(&self) -> Duration {
-        clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+        rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
     }
 
     fn spin_until(&self, time: Duration) {
