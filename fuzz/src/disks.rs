@@ -1,10 +1,9 @@
 //! What a host can do to sealed files, and what is decoded once they unseal.
 
-use std::{path::Path, sync::LazyLock};
+use std::sync::LazyLock;
 
 use aggregator::fuzzing::{Counter, Saved};
 use bytes::Bytes;
-use replica::fuzzing::{SealedCheckpoint, SealedSegment};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -35,30 +34,6 @@ enum Damage {
         at: u16,
     },
     Append(Bytes),
-}
-
-/// A segment of the log replays a prefix of what was written, or is called damaged: see [`SealedSegment::replay`].
-pub fn wal(input: &[u8]) -> bool {
-    static SEGMENT: LazyLock<SealedSegment> = LazyLock::new(|| SealedSegment::write(Path::new("segment")));
-    let Some((newest, damages)) = input.split_first() else { return false };
-    let file = damaged(SEGMENT.file(), damages);
-    let changed = file != SEGMENT.file();
-    SEGMENT.replay(file, newest % 2 == 0);
-    changed
-}
-
-/// A checkpoint reads as it was written, or is called damaged: see [`SealedCheckpoint::read_with`].
-pub fn checkpoint_files(input: &[u8]) -> bool {
-    static CHECKPOINT: LazyLock<SealedCheckpoint> =
-        LazyLock::new(|| SealedCheckpoint::write(Path::new("folder")));
-    let [replaced, damages @ ..] = input else { return false };
-    // Any file may stand in for any other.
-    let (files, replaced) = (CHECKPOINT.files(), usize::from(*replaced));
-    let (replaced, by) = (replaced % files.len(), replaced / files.len() % files.len());
-    let contents = damaged(&files[by].1, damages);
-    let changed = contents != files[replaced].1;
-    CHECKPOINT.read_with(replaced, &contents);
-    changed
 }
 
 pub fn damage_seeds() -> Vec<Vec<u8>> {

@@ -20,7 +20,6 @@ const UNSAFE: &[&str] = &[
     "power-cut/src/intercept.rs",
     "simulator/src/kernel",
     "cli/tests/attacks/randomness.rs",
-    "cli/tests/attacks_on_nodes/randomness.rs",
     "phone/tests/timing.rs",
 ];
 

@@ -11,8 +11,6 @@ use crate::{Malformed, Receipt, Slots};
 
 /// `POST` a [`Batch`]; the answer is one [`Outcome`] for each upload, in order.
 pub const UPLOADS_PATH: &str = "/v1/uploads";
-/// Marks an answer to a batch from a replica that had to pass it on. The leader can do it for less.
-pub const FOLLOWER_HEADER: &str = "tally-follower";
 /// `POST` a [`KeyRequest`]; the answer is a [`Key`](crate::Key).
 pub const KEYS_PATH: &str = "/v1/keys";
 /// `GET` a replica's [`ChipEvidence`](crate::ChipEvidence).

@@ -166,7 +166,6 @@ impl Agreement {
         ensure!(self.seconds > 0 && self.rate > 0, "`seconds` and `rate` must be above 0");
         Ok(Scenario {
             runs: 1,
-            core: deployment::Core::default(),
             stall: std::time::Duration::ZERO,
             retrying: false,
             relay: Relay::Off,
@@ -180,7 +179,6 @@ impl Agreement {
             keys: Keys::Uneven,
             large_job: false,
             ids: 0,
-            across_checkpoint: false,
             fault: None,
             groups: 0,
             fronts: 0,

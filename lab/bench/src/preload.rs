@@ -1,10 +1,10 @@
 //! Filling the open slots with real uploads before a trial, by the short way: straight to the aggregators.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use deployment::{Core, Role, Service};
+use deployment::{Role, Service};
 use fleet::workload::Workload;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
@@ -12,7 +12,6 @@ use protocol::{
     Slots, Verdict, decode, encode,
     service::{BEGUN_HEADER, Batch, GROUP_HEADER, Outcome, UPLOADS_PATH},
 };
-use tokio::time::sleep;
 use transport::{Client, Method, Party, Replicas};
 
 use crate::{
@@ -20,16 +19,12 @@ use crate::{
     collection::{PATIENCE, patiently},
     cores::run_on,
     large_release::FILLED_HOURS,
-    stage::{Stage, checkpointed_at},
+    stage::Stage,
     tally::Tally,
     traffic::{Sealed, Traffic},
 };
 
 const BATCH: u64 = 500;
-/// While waiting for a checkpoint, uploads go in steps of so many batches, with a pause for it to show.
-const STEP: u64 = 20;
-const STEP_PAUSE: Duration = Duration::from_millis(50);
-const MOST_STEPS: u64 = 1000;
 
 struct Filling<'a> {
     stage: &'a Stage,
@@ -47,31 +42,10 @@ pub(crate) async fn preload(
 ) -> Result<Tally> {
     let mut filling = Filling { stage, scenario, workload, tally: Tally::default() };
     filling.send(scenario.ids.div_ceil(BATCH), progress).await?;
-    // Nodes write a checkpoint at every close.
-    if let Some(rate) = scenario.rate.filter(|_| scenario.across_checkpoint && scenario.core == Core::Raft) {
-        progress.set_message("bringing a checkpoint near");
-        filling.until_checkpoint().await?;
-        let (between, ahead) = (filling.until_checkpoint().await?, rate * scenario.seconds / 3.0);
-        filling.send(between.saturating_sub(ahead as u64 / BATCH), progress).await?;
-    }
     Ok(filling.tally)
 }
 
 impl Filling<'_> {
-    /// Returns how many batches it took for the leader to finish one.
-    async fn until_checkpoint(&mut self) -> Result<u64> {
-        let leader = self.stage.leader().await?;
-        let before = checkpointed_at(leader);
-        for steps in 1..=MOST_STEPS {
-            self.send(STEP, &ProgressBar::hidden()).await?;
-            sleep(STEP_PAUSE).await;
-            if checkpointed_at(leader) != before {
-                return Ok(steps * STEP);
-            }
-        }
-        bail!("the leader wrote no checkpoint in {} uploads", MOST_STEPS * STEP * BATCH)
-    }
-
     /// Sends `batches`, spread evenly over the slots that are to be filled.
     async fn send(&mut self, batches: u64, progress: &ProgressBar) -> Result<()> {
         let Self { stage, scenario, workload, .. } = *self;

@@ -107,9 +107,6 @@ pub struct Trial {
     pub storm: Option<Storm>,
     /// The most memory that any aggregator held.
     pub replica_peak_mb: u64,
-    /// With tokens on: how many the first group remembered when the load ended.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub spent_tokens: Option<u64>,
     /// The most memory that any front held.
     pub front_peak_mb: u64,
     /// The share of its core that the busiest thread of phones used. Near 1, the phones were the limit.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use deployment::Core;
 use fleet::{jobs::Jobs, workload::Workload};
 use protocol::{Job, Slot};
 use serde::{Deserialize, Serialize};
@@ -35,8 +34,6 @@ pub struct Scenario {
     pub seconds: f64,
     /// How many such trials there are. Four in five must hold the p99.
     pub runs: usize,
-    /// How the aggregators save uploads.
-    pub core: Core,
     /// How long a stall lasts.
     pub stall: Duration,
     /// Whether phones back off and retry until they are saved, however many are doing so.
@@ -51,8 +48,6 @@ pub struct Scenario {
     pub large_job: bool,
     /// Uploads that the trial's slots hold before it begins.
     pub ids: u64,
-    /// Whether the log is filled beforehand so that a checkpoint falls due a third of the way through.
-    pub across_checkpoint: bool,
     /// What goes wrong.
     pub fault: Option<Fault>,
     /// Groups of three aggregators.

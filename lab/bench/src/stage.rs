@@ -1,10 +1,6 @@
 //! A fresh cluster on this machine, with its jobs published.
 
-use std::{
-    cell::RefCell,
-    collections::BTreeMap,
-    time::{Duration, SystemTime},
-};
+use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use deployment::{Binaries, Process, Role, Service, Shape};
@@ -37,7 +33,7 @@ impl Stage {
     pub async fn set_up(scenario: &Scenario, workload: &Workload) -> Result<Self> {
         let (folder, length) = (tempfile::tempdir()?, RunLength::DEFAULT);
         let (next_run, days) = (length.run_of(Slot::at(real_ms() / 1000).day()), workload.days.ceil() as u32);
-        let Scenario { groups, fronts, tokens, core, .. } = *scenario;
+        let Scenario { groups, fronts, tokens, .. } = *scenario;
         ensure!(
             !tokens || days <= length.days_offered_ahead(),
             "the issuer gives no tokens {days} simulated days ahead; raise --hour-s"
@@ -46,7 +42,7 @@ impl Stage {
         // The load's days lie beyond the keys that the issuer publishes at its start, so that they can have the mint's.
         let days_early = if tokens { issuer::days_published_ahead(length) + length.days() } else { 0 };
         let mut plan = ClockPlan::starting_now(Day(first.day().0 - days_early).slots().start.time(), 1.0);
-        let shape = Shape { groups, fronts, tokens, core, relays: scenario.relays(), ..Shape::default() };
+        let shape = Shape { groups, fronts, tokens, relays: scenario.relays(), ..Shape::default() };
         let options =
             ClusterOptions { shape, cpus: Some(&scenario.cores.servers), ..ClusterOptions::default() };
         let cluster = TestCluster::start(folder.path(), Binaries::current()?, &plan, options).await?;
@@ -132,11 +128,6 @@ impl Stage {
         self.clock.replace(plan);
         Ok(())
     }
-}
-
-/// When `replica` last finished a checkpoint.
-pub(crate) fn checkpointed_at(replica: &Process) -> Option<SystemTime> {
-    replica.data_folder().join("sealed/checkpoint/manifest").metadata().ok()?.modified().ok()
 }
 
 impl std::ops::Deref for Stage {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use deployment::{Core, Process, Role};
+use deployment::{Process, Role};
 use fleet::workload::Workload;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
@@ -99,10 +99,6 @@ impl<'a> Run<'a> {
         let (log_size, cpu_before) = (stage.log_size(), stage.cpu_by_role());
         let busy_before = self.scenario.cores.servers_busy()?;
         let (mut results, outcome) = self.offer(phases, meanwhile).await?;
-        let spent_tokens = match tokens && self.scenario.core == Core::Raft {
-            true => Some(stage.metric(stage.leader().await?, "tally_remembered_uploads").await?),
-            false => None,
-        };
         let checked = self.check([&mut results]).await?;
         let seconds: f64 = phases.iter().map(|phase| phase.seconds).sum();
         let mean_rate = phases.iter().map(|phase| phase.rate * (phase.seconds / seconds)).sum();
@@ -117,7 +113,6 @@ impl<'a> Run<'a> {
             close_to_release_ms: checked.delay.as_millis() as u64,
             ledger_entries: stage.log_size() - log_size,
             replica_peak_mb: stage.peak_mb(Role::Aggregator),
-            spent_tokens,
             storm: (self.scenario.fault == Some(Fault::Outage)).then(|| Storm::of(&results, seconds / 2.0)),
             front_peak_mb: stage.peak_mb(Role::Front),
             ..Trial::of(&results, mean_rate, seconds, cpu)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use deployment::{Survey, Upgrade};
+use deployment::Survey;
 use front::api;
 use protocol::Entry;
 use tokio::time::sleep;
@@ -83,13 +83,12 @@ async fn upgrade(world: &World, binary: &mut Option<Bytes>) -> Result<()> {
         Some(binary) => binary,
         None => binary.insert([&survey.newest_serving_group().await?.1[..], b"\n"].concat().into()),
     };
-    let Upgrade { new, old, .. } = survey.begin_upgrade(binary.clone(), TEST_COMMIT).await?;
+    let new = survey.begin_upgrade(binary.clone(), TEST_COMMIT).await?;
     let build = protocol::Hash::of(binary);
     if survey.has_shards_to_switch(build) {
         survey.switch_shards(build).await?;
     }
-    survey.wait_until_ready(&new).await?;
-    survey.drain(&old).await
+    survey.wait_until_ready(&new).await
 }
 
 /// From `at_s`, has a build that nobody has endorsed answer some attempts.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use deployment::{Binaries, Core, Deployment, Role, Shape};
+use deployment::{Binaries, Deployment, Role, Shape};
 use platform::real_ms;
 use protocol::{GroupId, Slot};
 use rustix::time::{ClockId, clock_gettime};
@@ -69,8 +69,6 @@ pub enum Target {
     Local {
         /// How many of each node.
         shape: Shape,
-        /// How much log its aggregators write between checkpoints, if not the usual amount.
-        checkpoint_bytes: Option<u64>,
         /// For how many days a token is good, if not for the usual number.
         days_per_token: Option<protocol::RunLength>,
     },
@@ -148,7 +146,7 @@ async fn run_in(
     let start = columns::start(&workload, fronts, shards(&options.target), label);
     let recorder = Recorder::create(&history, start, began.into())?;
     let (deployment, teardown) = match &options.target {
-        &Target::Local { shape, checkpoint_bytes, days_per_token } => {
+        &Target::Local { shape, days_per_token } => {
             check_victims(&workload, shape, options.keep.is_some())?;
             eprintln!("starting a cluster");
             let has = |action| workload.fault.iter().any(|fault| fault.action == action);
@@ -163,7 +161,6 @@ async fn run_in(
                 volatile_disks,
                 slow_disks,
                 between_sites,
-                checkpoint_bytes,
                 days_per_token,
             };
             let cluster =
@@ -241,8 +238,7 @@ async fn run_in(
 /// Where the topology is not at hand there are none, for which the judge is stricter.
 fn shards(target: &Target) -> Vec<u32> {
     match target {
-        Target::Local { shape, .. } if shape.core == Core::Segments => (0..shape.groups.into()).collect(),
-        Target::Local { .. } => Vec::new(),
+        Target::Local { shape, .. } => (0..shape.groups.into()).collect(),
         Target::Running { deployment, .. } => {
             deployment.topology().iter().flat_map(|topology| topology.shards()).map(|shard| shard.0).collect()
         }

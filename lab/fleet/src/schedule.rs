@@ -14,9 +14,6 @@ use crate::{
 /// Faults are timed to be over this long before the load is, so that a cluster that stays down is seen to.
 const CALM_S: f64 = 12.0;
 
-/// From several checkpoints a second, so that whoever returns must be sent one, to the usual size.
-const CHECKPOINT_BYTES: [u64; 5] = [16 << 10, 64 << 10, 256 << 10, 1 << 20, 64 << 20];
-
 /// With their weights.
 const ACTIONS: [(Action, u32); 8] = [
     (Action::Kill, 5),
@@ -63,17 +60,16 @@ impl Schedule {
     /// With a rollback, this share of failed attempts is retried hours late.
     pub(crate) const LATE_RETRIES: f64 = 0.2;
 
-    /// A cluster for it, and how much log its aggregators write between checkpoints.
-    pub fn cluster(&self) -> (Shape, u64) {
+    /// A cluster for it.
+    pub fn cluster(&self) -> Shape {
         let dice = &mut self.dice(0);
         let replicas = if dice.random_bool(0.3) { 5 } else { 3 };
-        let shape = Shape {
+        Shape {
             groups: dice.random_range(1..=2),
             replicas,
             fronts: dice.random_range(1..=2),
             ..Shape::default()
-        };
-        (shape, CHECKPOINT_BYTES[dice.random_range(0..CHECKPOINT_BYTES.len())])
+        }
     }
 
     /// Its faults, for a cluster of `shape` under load for `duration_s`.

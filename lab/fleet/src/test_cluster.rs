@@ -44,8 +44,6 @@ pub struct ClusterOptions<'a> {
     pub slow_disks: bool,
     /// The round trip between any two of three sites, over proxied links.
     pub between_sites: Duration,
-    /// How much log aggregators write between checkpoints, if not the usual amount.
-    pub checkpoint_bytes: Option<u64>,
     /// For how many days a token is good, if not for the usual number.
     pub days_per_token: Option<RunLength>,
 }
@@ -65,7 +63,6 @@ impl TestCluster {
             volatile_disks,
             slow_disks,
             between_sites,
-            checkpoint_bytes,
             days_per_token,
         } = options;
         let (loopback, clock) = (Loopback::reserve()?, folder.join("clock.json"));
@@ -86,7 +83,6 @@ impl TestCluster {
             no_noise_jobs: true,
             clock_plan: Some(clock.clone()),
             dial: if proxied { Some(&mut dial) } else { None },
-            checkpoint_every_bytes: checkpoint_bytes.unwrap_or(Options::default().checkpoint_every_bytes),
             days_per_token: days_per_token.unwrap_or(RunLength::DEFAULT),
             ..Options::default()
         };

@@ -28,9 +28,8 @@ pub struct Args {
     /// Aggregators in each group: 3 or 5 [default: 3]
     #[arg(long)]
     replicas: Option<u8>,
-    /// How the aggregators save uploads: raft or segments
-    #[arg(long, default_value_t)]
-    core: Core,
+    #[arg(long, hide = true)]
+    core: Option<Core>,
     /// Fronts [default: 1]
     #[arg(long)]
     fronts: Option<u8>,
@@ -40,8 +39,8 @@ pub struct Args {
     /// Whether phones go through relays, one for each front. With --deployment, through those that it has
     #[arg(long, default_value = "on")]
     relay: Switch,
-    /// The log that an aggregator writes between checkpoints [default: 64 MiB]
-    #[arg(long, value_name = "BYTES")]
+    /// It has no effect, and is taken because workload files quote it
+    #[arg(long, hide = true)]
     checkpoint_bytes: Option<u64>,
     /// For how many days a token is good [default: 16]
     #[arg(long, value_name = "DAYS")]
@@ -98,7 +97,7 @@ struct Elsewhere {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { groups, replicas, fronts, checkpoint_bytes, days_per_token, history, keep, .. } = args;
+    let Args { groups, replicas, fronts, days_per_token, history, keep, .. } = args;
     let Faults {
         random_faults,
         fault_every: every_s,
@@ -119,21 +118,19 @@ pub async fn run(args: Args) -> Result<()> {
             Target::Running { deployment: Deployment::open(folder)?, start_s, share }
         }
         _ => {
-            let (usual, drawn_bytes) = schedule.as_ref().map(Schedule::cluster).unzip();
-            let usual = usual.unwrap_or_default();
+            let usual = schedule.as_ref().map(Schedule::cluster).unwrap_or_default();
             let shape = Shape {
                 relays: if relay { fronts.unwrap_or(usual.fronts) } else { 0 },
                 groups: groups.unwrap_or(usual.groups),
                 replicas: replicas.unwrap_or(usual.replicas),
                 fronts: fronts.unwrap_or(usual.fronts),
                 tokens: args.tokens.is_on(),
-                core: args.core,
             };
             if let Some(schedule) = &schedule {
                 ensure!(shape.groups > 0 && shape.replicas > 0, "there must be some aggregators");
                 workload = workload.with_faults(schedule, shape)?;
             }
-            Target::Local { shape, checkpoint_bytes: checkpoint_bytes.or(drawn_bytes), days_per_token }
+            Target::Local { shape, days_per_token }
         }
     };
     let write_report = |json: &[u8]| args.report.iter().try_for_each(|path| files::write(path, json));

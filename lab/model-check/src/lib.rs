@@ -1,18 +1,13 @@
-//! Every order of events, up to a bound, for the two protocols in which order matters most.
+//! Every order of events, up to a bound, for releases: drafts, entries and charges, with rollbacks and clones.
+//! `tests/segments` does the same for a segment.
 //!
-//! - `restart`: new ids, changes of voters and cold starts, with empty, stale and lost disks, and those of an idle copy.
-//! - `release`: drafts, entries and charges, with rollbacks and clones.
-//! - `walks`: the restart protocol again, in long random walks of three machines and of five.
-//!
-//! All call the real decision functions, and stand in for the I/O around them. Each defence can be taken out,
+//! Both call the real decision functions, and stand in for the I/O around them. Each defence can be taken out,
 //! and a test shows that the checker then finds the story which that defence is there for. To see the stories and
 //! the numbers of states, run `cargo test -p model-check -- --nocapture`.
 
 #![cfg(test)]
 
 mod release;
-mod restart;
-mod walks;
 
 use std::{fmt::Debug, hash::Hash};
 

@@ -2,7 +2,7 @@
 //! faults strike it. Everything follows from a seed, so any failure can be replayed. See `docs/simulator.md`.
 //!
 //! [`kernel`] is the simulated operating system, and knows nothing of Tally. [`faults`] strikes whatever runs on it.
-//! There are two [scenarios](Scenario), [`deployment`] and [`replicas`], and [`campaign`] plays many seeds of them.
+//! The [scenarios](Scenario) are in [`deployment`] and [`lone_store`], and [`campaign`] plays many seeds of them.
 
 #[cfg(not(all(target_arch = "x86_64", target_os = "linux", target_env = "gnu")))]
 compile_error!("the simulator runs only on x86-64 Linux with glibc; build with `--exclude simulator`");
@@ -12,8 +12,6 @@ mod deployment;
 mod faults;
 mod kernel;
 mod lone_store;
-mod notebook;
-mod replicas;
 
 use std::{io, process::ExitCode, time::Duration};
 
@@ -46,7 +44,7 @@ struct Replay {
     /// Print only the verdict
     #[arg(long)]
     quiet: bool,
-    /// What else to log, such as replica=debug,openraft=info
+    /// What else to log, such as node=debug,ledger=debug
     #[arg(long, value_name = "FILTER")]
     log: Option<Targets>,
 }
@@ -66,9 +64,8 @@ struct Choices {
     // journal/bug-z2-what-the-simulator-missed.md.
     #[arg(long, requires = "round")]
     any_peers: bool,
-    /// How a deployment's aggregators save uploads: segments or raft. With raft, even seeds play replicas
-    #[arg(long, default_value_t = Core::Segments)]
-    core: Core,
+    #[arg(long, hide = true)]
+    core: Option<Core>,
 }
 
 /// What runs in a simulation.
@@ -82,10 +79,6 @@ enum Scenario {
     Upgrade,
     /// A short, small deployment with several faults a second
     Storm,
-    /// One group of Raft's replicas, which costs a tenth as much
-    Replicas,
-    /// A group of Raft's in which one aggregator runs the wrong build. It has no faults
-    AnotherBuild,
     /// One store of batches
     Store,
 }
@@ -101,7 +94,7 @@ fn main() -> Result<ExitCode> {
 fn play(Replay { seed, choices, quiet, log }: Replay) {
     // A release build ends at any panic, so none is harmless.
     std::panic::set_hook(Box::new(|panic| conclude(Err(anyhow::anyhow!("{panic}")))));
-    let usual = Targets::new().with_default(Level::INFO).with_target("openraft", None::<Level>);
+    let usual = Targets::new().with_default(Level::INFO);
     let lines = tracing_subscriber::fmt::layer().without_time().with_target(false).with_writer(io::stderr);
     tracing_subscriber::registry().with(lines).with(usual.with_targets(log.unwrap_or_default())).init();
     kernel().prints_log = !quiet;
@@ -110,19 +103,15 @@ fn play(Replay { seed, choices, quiet, log }: Replay) {
     let mut random = Random::seed_from_u64(!seed);
     let usual = match seed % 100 {
         25 => Scenario::LongDeployment,
-        _ if seed.is_multiple_of(2) && choices.core == Core::Raft => Scenario::Replicas,
         _ if seed.is_multiple_of(2) => Scenario::Storm,
         _ => Scenario::Deployment,
     };
-    let of_raft = Choices { core: Core::Raft, ..choices };
     conclude(match choices.scenario.unwrap_or(usual) {
         scenario
         @ (Scenario::Deployment | Scenario::LongDeployment | Scenario::Upgrade | Scenario::Storm) => {
             deployment::play(scenario, choices, &mut random)
         }
-        Scenario::Replicas => replicas::play(of_raft, &mut random),
         Scenario::Store => lone_store::play(&mut random),
-        Scenario::AnotherBuild => deployment::play_with_another_build(of_raft, &mut random),
     })
 }
 
@@ -159,7 +148,6 @@ impl Choices {
         ];
         let options = ["--scenario", "--round"].into_iter().zip(values);
         let options = options.filter_map(|(option, value)| Some(format!("{option}={}", value?.get_name())));
-        let options = options.chain([format!("--core={}", self.core)]);
         options.chain(self.any_peers.then(|| "--any-peers".into())).collect()
     }
 }

@@ -151,7 +151,8 @@ fn a_node_whose_refills_are_slow_catches_up_while_writes_go_on() {
 
 #[test]
 fn an_upgrade_with_tokens_meets_traffic_and_keeps_the_promises() {
-    upgrades("segments");
+    let output = simulator("run 1 2 --scenario upgrade --verbose");
+    assert!(output.ends_with("2 passed, 0 failed\n") && output.contains("from the new build"), "{output}");
 }
 
 #[test]
@@ -175,11 +176,6 @@ fn the_simulator_links_no_lock_whose_fairness_depends_on_addresses() {
     assert!(!String::from_utf8_lossy(&program).contains("/parking_lot_core-"), "it links parking_lot");
 }
 
-fn upgrades(core: &str) {
-    let output = simulator(&format!("run 1 2 --core {core} --scenario upgrade --verbose"));
-    assert!(output.ends_with("2 passed, 0 failed\n") && output.contains("from the new build"), "{output}");
-}
-
 fn passes(arguments: &str) {
     // These tests run side by side, and a deployment takes some 200 MB.
     let jobs = available_parallelism().map_or(1, usize::from).min(8);
@@ -193,91 +189,4 @@ fn passes(arguments: &str) {
 fn simulator(arguments: &str) -> String {
     let output = Command::new(env!("CARGO_BIN_EXE_simulator")).args(arguments.split(' ')).output().unwrap();
     String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned()
-}
-
-mod raft {
-    use super::passes;
-
-    #[test]
-    fn whole_deployments_keep_their_promises_and_repeat_exactly() {
-        passes("1 40 --core raft --scenario deployment --repeat-every 10");
-    }
-
-    #[test]
-    fn one_disk_from_an_abandoned_history_loses_nothing_further() {
-        passes("1 4 --core raft --scenario deployment --round abandoned-disk");
-    }
-
-    #[test]
-    fn a_deployment_of_several_days_serves_while_its_faults_last() {
-        passes("1 3 --core raft --scenario long-deployment");
-    }
-
-    #[test]
-    fn an_upgrade_with_tokens_meets_traffic_and_keeps_the_promises() {
-        super::upgrades("raft");
-    }
-
-    #[test]
-    fn replicas_keep_their_promises_and_repeat_exactly() {
-        passes("1 200 --scenario replicas --repeat-every 10");
-    }
-
-    #[test]
-    fn receipts_resume_within_two_seconds_however_a_cut_moves() {
-        passes("1 20 --scenario replicas --round moving-cut");
-        passes("1 4 --core raft --scenario deployment --round moving-cut");
-    }
-
-    #[test]
-    fn a_long_chain_of_absences_and_one_minority_of_bad_disks_lose_nothing() {
-        passes("1 20 --scenario replicas --round long-chain");
-        passes("1 4 --core raft --scenario deployment --round long-chain");
-    }
-
-    /// Among these, seed 730040 empties two disks and then gives one of them an old copy.
-    #[test]
-    fn a_loss_of_most_disks_is_reported_unless_old_copies_hide_it() {
-        passes("730031 730050 --scenario replicas --round lost-majority");
-    }
-
-    #[test]
-    fn a_group_serves_and_restarts_while_a_minority_stays_sick() {
-        passes("1 16 --scenario replicas --round sick-minority");
-    }
-
-    #[test]
-    fn a_cold_start_goes_on_although_a_member_cannot_dial_or_its_disk_hangs() {
-        passes("1 16 --scenario replicas --round sick-at-a-restart");
-    }
-
-    #[test]
-    fn a_replica_whose_restores_are_slow_catches_up_while_writes_go_on() {
-        passes("1 8 --scenario replicas --round slow-restore");
-    }
-
-    #[test]
-    fn a_group_goes_on_once_its_dead_machines_are_declared_lost_or_replaced() {
-        passes("1 20 --scenario replicas --round replaced-machine");
-    }
-
-    #[test]
-    fn a_group_serves_and_restarts_while_a_replacement_waits_for_its_endorsers() {
-        passes("1 6 --scenario replicas --round unendorsed-chip");
-    }
-
-    #[test]
-    fn a_cold_start_does_not_wait_for_a_machine_that_lost_power_in_it() {
-        passes("1 40 --scenario replicas --round interrupted-cold-start");
-    }
-
-    #[test]
-    fn a_replica_builds_on_no_record_that_a_failed_sync_left_only_in_the_cache() {
-        passes("1 20 --scenario replicas --round dropped-writes");
-    }
-
-    #[test]
-    fn a_replica_of_another_build_is_named_as_the_reason_for_waiting() {
-        passes("1 1 --scenario another-build");
-    }
 }

@@ -36,8 +36,6 @@ pub use api::{
     Config, Failure, MAX_COMMAND_BYTES, Machine, Part, Role, StartError, StateMachine, Status, Unavailable,
 };
 pub use cold_start::{Generation, Loss};
-#[cfg(fuzzing)]
-pub use disk::fuzzing;
 pub use handle::{Duty, Replica, check_folder};
 pub use ids::Position;
 pub use store::Stopped;

@@ -41,8 +41,7 @@ pub enum Command {
         /// Groups take uploads in proportion to their weights, from 1 to 255
         #[arg(long, default_value_t)]
         weight: Weight,
-        /// How its aggregators save uploads: raft or segments [default: as the newest serving group does]
-        #[arg(long)]
+        #[arg(long, hide = true)]
         core: Option<Core>,
         #[command(flatten)]
         when: When,
@@ -120,8 +119,8 @@ pub async fn run(command: Command) -> Result<()> {
     }
     match &command {
         List { json, .. } => list(survey, *json).await,
-        Add { at, weight, core, when, .. } => {
-            let groups = [survey.add_group_of(*core, at, *weight).await?];
+        Add { at, weight, when, .. } => {
+            let groups = [survey.add_group(at, *weight).await?];
             see_started(survey, &groups, folder).await?;
             when.apply(survey, &[]).await?;
             tell_added(survey, &groups).await?;

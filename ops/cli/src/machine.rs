@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use deployment::{
-    Core, Deployment, MachineFolder, Node, Operator, Role, admit_chip, move_machine, replace_machine,
-    set_written_off, update_machine, written_off_but_back,
+    Deployment, MachineFolder, NODE_FILE, Node, Operator, Role, admit_chip, move_machine, replace_machine,
+    update_machine,
 };
 use protocol::{Catalog, LogPosition};
 use transport::{CallError, MOVES_FILE};
@@ -14,7 +14,7 @@ use crate::{output::say, target::Folder};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Declare machines and their disks gone for good, so that their fellow replicas stop waiting for them
+    /// Declare machines and their disks gone for good, so that nothing waits for them
     Lost {
         /// Every machine that is lost
         #[arg(required = true)]
@@ -23,8 +23,6 @@ pub enum Command {
         folder: Folder,
     },
     /// Ready a lost machine's folder for new hardware, which takes over its name
-    ///
-    /// If the machine counts as lost but has caught up and votes, it only ceases to count as lost.
     Replace {
         /// The machine's name
         name: String,
@@ -129,25 +127,15 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
     let machine =
         machine.with_context(|| format!("no machine is named {name}; `tally status` lists them"))?;
     let has_replicas = machine.nodes().iter().any(|node| node.role.is_replicated());
-    let (folder, has_node) = (deployment.machine(name), machine.nodes().iter().any(Node::writes_segments));
+    let (folder, has_node) = (deployment.machine(name), machine.aggregator.is_some());
     if has_node && address.is_none_or(|it| it == machine.address) && folder.awaits_number()? {
         deployment.renumber_lost_node(name).await?;
-        let file = folder.path().join(Core::Segments.host_file());
+        let file = folder.path().join(NODE_FILE);
         say!("The node on {name} has its number. Copy {} there, and it will start.", file.display());
         return Ok(());
     }
     // A node's number is logged, so a machine that is needed to bring the ledger back gets that afterwards.
     let must_wait = has_node && machine.ledger.is_some() && is_ledger_silent(deployment).await?;
-    if has_replicas && address.is_none() {
-        let nodes = machine.nodes();
-        let answers = Operator::new(deployment)?.patient_statuses(&nodes).await;
-        if written_off_but_back(deployment, &nodes, &answers)?.contains(name) {
-            set_written_off(deployment, name, false)?;
-            say!("{name} has caught up and votes, so it is left as it is, and no longer counts as lost.");
-            say!("Copy admin/{MOVES_FILE} into the folder of every machine that runs elsewhere.");
-            return Ok(());
-        }
-    }
     if has_replicas {
         silent_replicas(deployment, name).await?;
         if has_node && !must_wait {
@@ -158,11 +146,6 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
             folder.withhold_number()?;
         }
         say!("What was left of the old {name} is in {}.", kept.display());
-        if set_written_off(deployment, name, false)? && address.is_none() {
-            say!(
-                "{name} no longer counts as lost. Copy admin/{MOVES_FILE} into the folder of every machine that runs elsewhere."
-            );
-        }
     }
     if let Some(address) = address {
         move_machine(deployment, name, address)?;
@@ -203,47 +186,14 @@ async fn declare_lost(deployment: &Deployment, names: &[String]) -> Result<()> {
     for name in names {
         lost.extend(silent_replicas(deployment, name).await?);
     }
-    let writers = Vec::from_iter(lost.extract_if(.., |node| node.writes_segments()));
-    for Node { name, .. } in lost.extract_if(.., |node| node.role == Role::Ledger) {
+    let writers = Vec::from_iter(lost.extract_if(.., |node| node.role == Role::Aggregator));
+    for Node { name, .. } in lost {
         say!("The ledger does not wait for {name}, and need not be told.");
-    }
-    if !lost.is_empty() {
-        tell_replicas(deployment, &lost).await?;
     }
     for Node { machine, .. } in writers {
         deployment.declare_node_lost(&machine).await?;
         say!("The ledger knows that the store on {machine} is lost, and nothing waits for it.");
         say!("Its aggregator can serve again only after `tally machine replace {machine}`.");
     }
-    Ok(())
-}
-
-/// A cold start believes a declaration only if every surviving replica has heard it, so telling some is no success.
-async fn tell_replicas(deployment: &Deployment, lost: &[Node]) -> Result<()> {
-    let (nodes, operator) = (deployment.topology()?.nodes(), Operator::new(deployment)?);
-    let mut untold = String::new();
-    // First, since a group may go on as soon as it is told. It only ever makes a cold start wait for more.
-    for node in lost {
-        set_written_off(deployment, &node.machine, true)?;
-    }
-    for node in lost {
-        for fellow in nodes.iter().filter(|other| other.is_peer_of(node) && !lost.contains(other)) {
-            match operator.declare_lost(fellow, &node.machine).await {
-                Ok(()) => say!("{} knows that {} is lost.", fellow.name, node.machine),
-                Err(error) => untold += &format!("\n  {} was not told: {error:#}", fellow.name),
-            }
-        }
-    }
-    ensure!(
-        untold.is_empty(),
-        "every surviving replica must be told. Start these and try again, or name them too if they are lost:{untold}"
-    );
-    say!(
-        "A replica forgets this when it restarts. If its group then waits for a lost machine, run this again."
-    );
-    say!(
-        "Copy admin/{MOVES_FILE} into the folder of every machine that runs elsewhere. It says which are lost, so that"
-    );
-    say!("their groups do not rely on their old disks if they return. `tally machine replace` ends that.");
     Ok(())
 }

@@ -34,7 +34,7 @@ pub struct Args {
 struct Line {
     name: String,
     state: String,
-    /// In Raft entries, behind the furthest of its fellows.
+    /// How far a ledger replica is behind the furthest of its fellows.
     lag: Option<u64>,
     log_size: Option<u64>,
     witnessed_time: Option<u64>,
@@ -91,7 +91,6 @@ pub async fn run(args: Args) -> Result<()> {
     if let Err(why) = deployment::require_unmoved(&deployment, &nodes, &answers) {
         causes.insert(0, format!("{why:#}"));
     }
-    let back = deployment::written_off_but_back(&deployment, &nodes, &answers).unwrap_or_default();
     if args.json {
         output::json(&json!({
             "deployment": name,
@@ -99,7 +98,6 @@ pub async fn run(args: Args) -> Result<()> {
             "weights": weights,
             "missing_releases": missing.ok(),
             "missing_builds": missing_builds,
-            "lost_but_back": back,
             "problems": causes,
         }))?;
     } else {
@@ -131,11 +129,6 @@ pub async fn run(args: Args) -> Result<()> {
             if operator.is_keyless_relay(node).await {
                 say!("\n{} does not run from its folder, so its status was read in plain HTTP.", node.name);
             }
-        }
-        for machine in back {
-            say!(
-                "\n{machine} votes, but still counts as lost, so a cold start would wait for every machine: run `tally machine replace {machine}`."
-            );
         }
         match missing {
             Ok(missing) => show_missing(&missing),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use deployment::{Core, Group, Survey, Upgrade};
+use deployment::{Core, Survey};
 use front::api::Role;
 use protocol::Hash;
 use transport::Bytes;
@@ -17,8 +17,7 @@ pub struct Args {
     /// The source commit from which auditors can build the same bytes
     #[arg(long)]
     commit: String,
-    /// How the groups that succeed Raft groups save uploads: raft or segments. Nodes stay nodes [default: segments]
-    #[arg(long)]
+    #[arg(long, hide = true)]
     core: Option<Core>,
     #[command(flatten)]
     when: group::When,
@@ -26,7 +25,7 @@ pub struct Args {
     target: Target,
 }
 
-pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()> {
+pub async fn run(Args { build, commit, core: _, when, target }: Args) -> Result<()> {
     let (binary, folder) = (Bytes::from(files::read(&build)?), &target.folder);
     let measurement = Hash::of(&binary);
     ensure!(
@@ -35,22 +34,15 @@ pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()>
         build.display()
     );
     let (publisher, survey) = (target.client(Role::Publisher)?, &mut Survey::of(&folder.open()?).await?);
-    if core == Some(Core::Raft) {
-        survey.require_a_raft_group()?;
-    }
-    let core = core.unwrap_or_default();
-    survey.require_runnable(&binary, core)?;
-    let mut upgrade = survey.begin_upgrade_as(&publisher, binary.clone(), &commit, core).await?;
+    let new = survey.begin_upgrade_as(&publisher, binary, &commit).await?;
     say!("Build {measurement} is logged.");
     if folder.open()?.trial_endorsers()?.is_empty() {
         say!(
             "Its groups will not be ready until its endorsers have run: tally endorse build --commit {commit}"
         );
     }
-    let is_unready = !upgrade.new.is_empty() && !upgrade.new.iter().any(|group| survey.is_ready(group.id));
-    let has_work = !upgrade.old.is_empty() || is_unready;
-    if has_work {
-        group::tell_folders(&upgrade.new, folder);
+    if !new.is_empty() {
+        group::tell_folders(&new, folder);
     }
     if survey.has_shards_to_switch(measurement) {
         say!(
@@ -58,34 +50,12 @@ pub async fn run(Args { build, commit, core, when, target }: Args) -> Result<()>
         );
         survey.switch_shards(measurement).await?;
     }
-    let mut is_finished = !has_work;
-    while !is_finished {
-        survey.wait_until_ready(&upgrade.new).await?;
-        survey.require_another_running(&upgrade.old, false).await?;
-        is_finished = survey.finish_upgrade(&mut upgrade, &binary).await?;
-        if !is_finished {
-            group::tell_folders(&upgrade.new, folder);
-        }
-    }
-    let Upgrade { new, old, .. } = upgrade;
-    // One that was drained earlier must not count as the group that a day has left.
-    let hurried = if old.is_empty() { Vec::new() } else { survey.drained_groups()? };
-    when.apply(survey, &hurried).await?;
-    if has_work {
-        group::tell_added(survey, &new).await?;
-        group::tell_drained(survey, &old, folder).await?;
-    }
-    if let Some(day) = survey.switched_from(measurement) {
-        say!("Uploads go to build {} from {}.", measurement.short(), group::midnight(day));
-        return Ok(());
-    }
-    let is_still_offered =
-        |group: &Group| group.build != Some(measurement) && survey.drained_from(group.id).is_some();
-    match survey.groups()?.iter().any(is_still_offered) {
-        true => {
-            say!("Uploads go to build {} once its groups serve.", measurement.short())
-        }
-        false => say!("New uploads go to build {}.", measurement.short()),
+    survey.wait_until_ready(&new).await?;
+    when.apply(survey, &[]).await?;
+    group::tell_added(survey, &new).await?;
+    match survey.switched_from(measurement) {
+        Some(day) => say!("Uploads go to build {} from {}.", measurement.short(), group::midnight(day)),
+        None => say!("New uploads go to build {}.", measurement.short()),
     }
     Ok(())
 }

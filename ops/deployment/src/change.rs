@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use transport::Bytes;
 
 use crate::{
-    Binaries, Core, Group, Machine, Operator, Phase, Role, Survey,
+    Binaries, Group, Machine, NodeStatus, Operator, Phase, Role, Survey,
     extend::{Editing, groups_of},
     survey::{follow_to_the_end, lacks_group, persist},
     triples::{require_runs_on_nodes, triples_of},
@@ -30,26 +30,11 @@ const FIRST_OFFER_WITHIN: Duration = Duration::from_secs(5);
 const NOWHERE_TO_UPLOAD: &str =
     "no other group is serving, so phones would have nowhere to upload; add one, or upgrade, first";
 
-/// An upgrade whose new groups have their folders, and are in the configuration.
-#[derive(Debug)]
-pub struct Upgrade {
-    /// The groups of the new build.
-    pub new: Vec<Group>,
-    /// The Raft groups of other builds that are not drained.
-    pub old: Vec<Group>,
-    core: Core,
-}
-
 impl Survey {
-    /// Makes a group of the build that phones are offered, with a replica at each of `at`, or if that is empty
+    /// Makes a group of the build that phones are offered, with a node at each of `at`, or if that is empty
     /// beside those of a serving group. It can be offered, under `weight`, once someone has started it. Until
     /// [`finish_adding`](Self::finish_adding), the same request gives the same group.
     pub async fn add_group(&mut self, at: &[String], weight: Weight) -> Result<Group> {
-        self.add_group_of(None, at, weight).await
-    }
-
-    /// The same, with a `core` that need not be the serving group's.
-    pub async fn add_group_of(&mut self, core: Option<Core>, at: &[String], weight: Weight) -> Result<Group> {
         let groups = self.undrained_groups()?;
         let one_serves =
             |survey: &Self| groups.is_empty() || groups.iter().any(|group| survey.is_ready(group.id));
@@ -66,26 +51,17 @@ impl Survey {
             is_unlisted && is_bare
                 || fs::read_to_string(self.unfinished_note(group.id)).is_ok_and(|it| it == request)
         };
-        let is_alike = |group: &Group| core.is_none_or(|core| core == group.core());
-        let id = match self.undrained_groups()?.into_iter().filter(is_alike).find(is_unfinished) {
+        let id = match self.undrained_groups()?.into_iter().find(is_unfinished) {
             Some(interrupted) => interrupted.id,
             None => {
                 let (like, binary) = self.newest_serving_group().await?;
                 let (at, beside) =
                     if at.is_empty() { (like.addresses(), Some(like.id)) } else { (at.to_vec(), None) };
-                let core = core.unwrap_or(like.core());
-                if core == Core::Segments && like.core() == Core::Raft {
-                    require_runs_on_nodes(&binary)?;
-                }
-                if core == Core::Segments {
-                    self.make_way_for_a_triple(&editing).await?;
-                }
+                self.make_way_for_a_triple(&editing).await?;
                 let id = self.claim_id(&editing, &at).await?;
-                if core == Core::Segments {
-                    self.have_first_shard_run(Hash::of(&binary)).await?;
-                }
+                self.have_first_shard_run(Hash::of(&binary)).await?;
                 platform::replace_file(self.unfinished_note(id), request.as_bytes())?;
-                editing.add_group(id, weight, core, &at, &binary, beside)?;
+                editing.add_group(id, weight, &at, &binary, beside)?;
                 id
             }
         };
@@ -137,21 +113,20 @@ impl Survey {
         copies.find(|binary| Hash::of(binary) == build).map(Bytes::from)
     }
 
-    /// As [`begin_upgrade_as`](Self::begin_upgrade_as), with the folder's own publisher's token. Each group's successor has that group's core.
-    pub async fn begin_upgrade(&mut self, binary: Bytes, commit: &str) -> Result<Upgrade> {
-        self.begin_upgrade_as(&self.deployment.api(api::Role::Publisher)?, binary, commit, Core::Raft).await
+    /// As [`begin_upgrade_as`](Self::begin_upgrade_as), with the folder's own publisher's token.
+    pub async fn begin_upgrade(&mut self, binary: Bytes, commit: &str) -> Result<Vec<Group>> {
+        self.begin_upgrade_as(&self.deployment.api(api::Role::Publisher)?, binary, commit).await
     }
 
-    /// Logs `binary`, and makes a group of it beside each Raft group of another build, with its weight and this `core`. Once they are
-    /// [ready](Self::wait_until_ready), the upgrade can be [finished](Self::finish_upgrade). Shards need no
-    /// successors: they are [switched](Self::switch_shards).
+    /// Logs `binary`, to which the shards can then be [switched](Self::switch_shards). If every group is drained, it also makes one
+    /// of that build. It returns the groups that were made for the build, unless one of them is [ready](Self::wait_until_ready).
     pub async fn begin_upgrade_as(
         &mut self,
         publisher: &api::Client,
         binary: Bytes,
         commit: &str,
-        core: Core,
-    ) -> Result<Upgrade> {
+    ) -> Result<Vec<Group>> {
+        require_runs_on_nodes(&binary)?;
         let build = Hash::of(&binary);
         ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
         let publish = || async {
@@ -161,27 +136,21 @@ impl Survey {
             }
         };
         persist(publish).await??;
-        self.call_off_unstarted_triples(build).await?;
         let mut editing = self.begin_change().await?;
-        self.make_successors(&mut editing, &binary, core, |_| true).await
-    }
-
-    /// Drains every group of another build than `binary`, and returns true. But if groups were added to the old builds
-    /// since the `upgrade` began, it makes their successors instead, which must be waited for in turn.
-    pub async fn finish_upgrade(&mut self, upgrade: &mut Upgrade, binary: &[u8]) -> Result<bool> {
-        let mut editing = self.begin_change().await?;
-        self.require_undrained(&upgrade.new)?;
-        // Were two upgrades to make successors for each other's groups, neither would end.
-        let was_there =
-            |group: &Group| upgrade.old.iter().any(|old| old.build.is_none() || old.build == group.build);
-        let now = self.make_successors(&mut editing, binary, upgrade.core, was_there).await?;
-        if !now.new.iter().all(|group| self.is_ready(group.id)) {
-            upgrade.new = now.new;
-            return Ok(false);
+        ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
+        self.require_every_group()?;
+        if self.undrained_groups()?.is_empty()
+            && let Some(last) = self.groups()?.pop()
+        {
+            self.make_way_for_a_triple(&editing).await?;
+            let id = self.claim_id(&editing, &last.addresses()).await?;
+            self.finish_adding(id)?;
+            editing.add_group(id, last.weight, &last.addresses(), &binary, Some(last.id))?;
         }
-        self.withdraw(editing, &now.old).await?;
-        *upgrade = now;
-        Ok(true)
+        self.list_groups().await?;
+        let mut made = self.undrained_groups()?;
+        made.retain(|group| group.machines[0].build == Some(build));
+        Ok(if made.iter().any(|group| self.is_ready(group.id)) { Vec::new() } else { made })
     }
 
     /// Waits for as long as it takes for each of `groups` to be [serving](Phase::Serving) or [ready](Phase::Ready). It
@@ -210,16 +179,7 @@ impl Survey {
             let mut offered = offer.into_iter().flat_map(|offer| offer.weights());
             offered.any(|place| hurried.contains(&place.0) && !staying.contains(&place))
         };
-        self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await?;
-        for group in hurried {
-            self.close_coming_slots(group).await?;
-        }
-        Ok(())
-    }
-
-    /// Those that are drained, and not removed.
-    pub fn drained_groups(&self) -> Result<Vec<Group>> {
-        Ok(self.groups()?.into_iter().filter(|group| self.config.drained.contains(&group.id)).collect())
+        self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await
     }
 
     /// Whether today's uploads need tokens, so that a change of the groups waits for a later day.
@@ -338,9 +298,6 @@ impl Survey {
         })
         .await?;
         self.wait_until_shown().await?;
-        for group in &groups {
-            self.close_coming_slots(group.id).await?;
-        }
         Ok(groups)
     }
 
@@ -431,11 +388,11 @@ impl Survey {
         }) {
             if groups.iter().any(|group| group.id == id) { &mut leaving } else { &mut staying }.insert(id);
         }
-        // It outlasts an election.
+        // It outlasts a restart.
         persist(|| async {
             ensure!(
                 staying.is_empty()
-                    || self.is_any_running(&staying).await?
+                    || self.statuses_of(&staying).await?.iter().any(NodeStatus::takes_uploads)
                     || self.statuses_of(&leaving).await?.is_empty(),
                 "no other group is serving, since all are down, so phones would have nowhere to upload"
             );
@@ -470,26 +427,12 @@ impl Survey {
         let lags = |survey: &Self, group| {
             !survey.shows_drain(group) || survey.is_offered(group) && survey.drained_from(group).is_none()
         };
-        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await?;
-        for group in drained {
-            self.close_coming_slots(group).await?;
-        }
-        Ok(())
+        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
     }
 
     /// Whether `group` is [serving](Phase::Serving) or [ready](Phase::Ready), unless it is drained.
     pub fn is_ready(&self, group: GroupId) -> bool {
         self.is_offered(group) || self.ready_from(group).is_some()
-    }
-
-    fn upgrade_to(&self, build: Hash, core: Core) -> Result<Upgrade> {
-        let is_new = |group: &Group| match group.core() {
-            Core::Raft => group.build == Some(build) && core == Core::Raft,
-            Core::Segments => group.machines[0].build == Some(build),
-        };
-        let (new, mut old): (_, Vec<_>) = self.undrained_groups()?.into_iter().partition(is_new);
-        old.retain(|group| group.core() == Core::Raft);
-        Ok(Upgrade { new, old, core })
     }
 
     pub(crate) fn undrained_groups(&self) -> Result<Vec<Group>> {
@@ -504,74 +447,6 @@ impl Survey {
             );
         }
         Ok(())
-    }
-
-    /// Removes the triples that an upgrade to another `build` made for Raft groups, if they never came to give a key. Otherwise
-    /// this upgrade would wait for them, since every triple must run the shards' build.
-    async fn call_off_unstarted_triples(&mut self, build: Hash) -> Result<()> {
-        let is_abandoned = |group: &Group| {
-            group.core() == Core::Segments
-                && group.machines[0].build.is_some_and(|own| own != build)
-                && self.keys_of(group.id).next().is_none()
-                && !self.unfinished_note(group.id).exists()
-        };
-        let abandoned = Vec::from_iter(self.groups()?.into_iter().filter(is_abandoned));
-        if abandoned.is_empty() || self.undrained_groups()?.iter().all(|group| group.core() != Core::Raft) {
-            return Ok(());
-        }
-        self.drain(&abandoned).await?;
-        for group in abandoned {
-            // It may have started just before the drain.
-            if self.phase(group.id).await? == Phase::Finished {
-                self.remove_group(group.id).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Gives each undrained group of another build that is `wanted` a group of `binary` beside it, unless it has one.
-    async fn make_successors(
-        &mut self,
-        editing: &mut Editing,
-        binary: &[u8],
-        core: Core,
-        wanted: impl Fn(&Group) -> bool,
-    ) -> Result<Upgrade> {
-        let build = Hash::of(binary);
-        ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
-        self.require_every_group()?;
-        let Upgrade { mut new, old, .. } = self.upgrade_to(build, core)?;
-        // The groups of an earlier upgrade that never came to serve stand beside others already.
-        let has_served = |group: &Group| {
-            let serves = |it: &Group| self.was_ever_offered(it.id) || self.is_ready(it.id);
-            group.machines[0].build.is_none() || old.iter().any(|it| it.build == group.build && serves(it))
-        };
-        let mut places: Vec<_> =
-            old.iter().filter(|group| wanted(group) && has_served(group)).cloned().collect();
-        if places.is_empty() && self.undrained_groups()?.iter().all(|group| group.core() == Core::Raft) {
-            // Every group may have been drained, and there must be a way back.
-            places.extend(self.groups()?.pop());
-        }
-        // A successor has its predecessor's addresses, and its weight unless one has been weighed since.
-        for is_exact in [true, false] {
-            new.retain(|successor| {
-                let is_its = |old: &Group| {
-                    old.addresses() == successor.addresses() && (!is_exact || old.weight == successor.weight)
-                };
-                places.iter().position(is_its).map(|place| places.remove(place)).is_none()
-            });
-        }
-        for group in places.iter().skip(new.len()) {
-            let core = if group.core() == Core::Segments { Core::Segments } else { core };
-            if core == Core::Segments {
-                self.make_way_for_a_triple(editing).await?;
-            }
-            let id = self.claim_id(editing, &group.addresses()).await?;
-            self.finish_adding(id)?;
-            editing.add_group(id, group.weight, core, &group.addresses(), binary, Some(group.id))?;
-        }
-        self.list_groups().await?;
-        self.upgrade_to(build, core)
     }
 
     /// The last triple leaves its segments open when it is finished, and may then be stopped. A new one would wait for their stores,
@@ -606,7 +481,7 @@ impl Survey {
                 .fold(config.document.last_group, |last, id| last.max(id.0));
             let id = GroupId(last.checked_add(1).context("no number is left for another group")?);
             // A request that is refused uses up no number.
-            editing.with_group(id, Weight::default(), Core::default(), at, Hash::default())?;
+            editing.with_group(id, Weight::default(), at, Hash::default())?;
             config.document.last_group = id.0;
             Ok(id)
         })
@@ -624,11 +499,7 @@ impl Survey {
         let (made, triples) = (groups_of(&topology), triples_of(&topology)?);
         self.amend(|Configuration { document, .. }| {
             for (id, group) in made.iter().filter(|(id, _)| !document.removed.contains(id)) {
-                let listed = document.groups.entry(*id).or_insert_with(|| group.clone());
-                // The ledger of release 0.1 did not know these ports of the first groups, and nodes have no other source.
-                if listed.partials.is_empty() {
-                    listed.partials.clone_from(&group.partials);
-                }
+                document.groups.entry(*id).or_insert_with(|| group.clone());
                 if let Some(triple) = triples.get(id) {
                     document.triples.entry(*id).or_insert_with(|| triple.clone());
                 }
@@ -647,11 +518,6 @@ impl Survey {
 }
 
 impl Group {
-    /// How its aggregators save uploads.
-    pub fn core(&self) -> Core {
-        self.machines.iter().find_map(|machine| machine.aggregator).expect("a group has aggregators").core
-    }
-
     fn addresses(&self) -> Vec<String> {
         self.machines.iter().map(|machine| machine.address.clone()).collect()
     }

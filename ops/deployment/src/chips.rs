@@ -13,7 +13,7 @@ use serde_json::{Map, Value, json};
 use tee_emulator::{Chip, Vendor};
 
 use crate::{
-    Binaries, Core, Deployment, MachineFolder, Role,
+    Binaries, Deployment, MachineFolder, NODE_FILE, Role,
     files::{SECRET, write},
     read_toml,
 };
@@ -63,14 +63,13 @@ impl EndorsedChip {
         self,
         folder: &MachineFolder,
         trust: &Trust,
-        core: Core,
         mut host: Value,
     ) -> Result<tee_emulator::Config> {
         let config = tee_emulator::Config {
             chip: self.chip,
             binary: Binaries::beside("tally").aggregator,
             trust: "aggregator-trust.bin".into(),
-            host: core.host_file().into(),
+            host: NODE_FILE.into(),
         };
         host[ENDORSEMENTS] = json!(self.endorsements);
         write(&folder.path().join(&config.trust), SECRET, encode(trust))?;

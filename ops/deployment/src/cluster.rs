@@ -107,18 +107,16 @@ impl Cluster {
         self.operator.status(process.node()).await
     }
 
-    /// The first to say that it leads `group`, or with `None` the ledger. In a group that has no leader, it is the node that gives
-    /// the most receipts.
+    /// The node of `group` that gives the most receipts, or with `None` the first replica to say that it leads the ledger.
     pub async fn leader(&self, group: Option<GroupId>) -> Option<&Process> {
-        let writers =
-            Vec::from_iter(self.present().filter(|p| p.node().writes_segments() && p.node().group == group));
-        if !writers.is_empty() {
+        let writers = Vec::from_iter(self.present().filter(|p| p.node().group == group));
+        if group.is_some() {
             let statuses =
                 self.operator.statuses(writers.iter().map(|it| it.node()).collect::<Vec<_>>()).await;
             let up = iter::zip(writers, statuses).filter_map(|(writer, status)| Some((writer, status.ok()?)));
             return up.max_by_key(|(_, status)| status.uploads_lately).map(|(writer, _)| writer);
         }
-        let replicas = self.present().filter(|p| p.node().role.is_replicated() && p.node().group == group);
+        let replicas = self.with_role(Role::Ledger);
         let mut answers = FuturesUnordered::new();
         for replica in replicas {
             answers.push(async move { (replica, self.status(replica).await) });

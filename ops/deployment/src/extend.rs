@@ -5,16 +5,14 @@ use std::{
     fs::{self, File},
 };
 
-use aggregator_host::HostConfig;
 use anyhow::{Context, Result};
 use protocol::{GroupId, Hash, Weight};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use transport::{MOVES_FILE, Party};
-use witness_client::WatermarkKey;
 
 use crate::{
-    AggregatorPort, Core, Deployment, Machine, MachineFolder, Node, Options, Role, Service, Topology,
+    AggregatorPort, Core, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
     chips::{ChipMaker, EndorsedChip},
     files::{PROGRAM, SECRET, write, write_toml},
     folder::TOPOLOGY,
@@ -50,12 +48,11 @@ impl Editing {
         &mut self,
         group: GroupId,
         weight: Weight,
-        core: Core,
         addresses: &[String],
         binary: &[u8],
         beside: Option<GroupId>,
     ) -> Result<()> {
-        self.grow_to(self.with_group(group, weight, core, addresses, Hash::of(binary))?, binary, beside)
+        self.grow_to(self.with_group(group, weight, addresses, Hash::of(binary))?, binary, beside)
     }
 
     /// The same for the machines that `topology` has after all of ours.
@@ -84,7 +81,6 @@ impl Editing {
         &self,
         group: GroupId,
         weight: Weight,
-        core: Core,
         addresses: &[String],
         build: Hash,
     ) -> Result<Topology> {
@@ -99,7 +95,7 @@ impl Editing {
                 name: format!("aggregator-{group}-{number}"),
                 address: address.clone(),
                 listen: here().find_map(|machine| machine.listen.clone()),
-                aggregator: Some(AggregatorPort { group, port, core }),
+                aggregator: Some(AggregatorPort { group, port, core: Core::Segments }),
                 build: Some(build),
                 ..Machine::default()
             };
@@ -143,19 +139,6 @@ impl Editing {
         machines.find_map(|machine| self.deployment.machine(&machine.name).read_host().ok())
     }
 
-    /// That of the other Raft hosts, which include those of a new group that are written already. The first of all gets a new one.
-    fn watermark_key(&self, node: &Node) -> Result<WatermarkKey> {
-        if let Some(HostConfig { watermark_key, .. }) = self.any_host() {
-            return Ok(watermark_key);
-        }
-        let ledgers = self.topology.nodes().into_iter().filter(|it| it.role == Role::Ledger);
-        let mut files = ledgers.map(|it| self.deployment.machine(&it.machine).config(Role::Ledger));
-        let file = files.find(|file| file.exists()).with_context(|| {
-            format!("{} needs the folder of a ledger replica, or of an aggregator that runs Raft; put one back under machines/", node.machine)
-        })?;
-        Ok(WatermarkKey::generate(&crate::read_toml::<ledger::Config>(&file)?.log_seed))
-    }
-
     pub fn common_to_hosts(&self) -> Result<Common> {
         self.any_host().context("no aggregator's folder is here; put one back under machines/, and try again")
     }
@@ -186,14 +169,8 @@ impl Editing {
             callers,
             ..fellow
         };
-        let core = node.core.expect("an aggregator has a core");
-        let host = match core {
-            Core::Raft => {
-                json!(replica_config(&self.topology, node, listen, common, self.watermark_key(node)?))
-            }
-            Core::Segments => json!(node_config(&self.topology, node, listen, common, has_test_clock)?),
-        };
-        let chip = chip.install(&folder, &deployment.trust()?, core, host)?;
+        let host = json!(node_config(&self.topology, node, listen, common, has_test_clock)?);
+        let chip = chip.install(&folder, &deployment.trust()?, host)?;
         write_toml(&folder.config(node.role), &chip)?;
         write_toml(&folder.description(), machine)?;
         write(&folder.path().join(MOVES_FILE), SECRET, Moves::read(deployment)?.text())?;
@@ -201,49 +178,10 @@ impl Editing {
     }
 }
 
-/// The file of a new replica, which dials every other where it listens.
-pub(crate) fn replica_config(
-    topology: &Topology,
-    node: &Node,
-    listen: impl Fn(Service) -> String,
-    Common { ledger, witnesses, keepers, token, callers, peer_seed }: Common,
-    watermark_key: WatermarkKey,
-) -> HostConfig {
-    let peer = |to: &Node| replica::Machine { name: to.machine.clone(), address: to.address(Service::Peers) };
-    let groups = groups_of(topology).into_iter().filter(|(_, at)| !at.hosts.is_empty());
-    HostConfig {
-        group: node.group.expect("an aggregator has a group"),
-        machine: node.machine.clone(),
-        machines: topology.nodes().iter().filter(|other| other.is_peer_of(node)).map(peer).collect(),
-        chip_endorsements: Vec::new(),
-        folder: MachineFolder::relative_data(node.role),
-        listen_host: listen(Service::Main),
-        listen_peers: listen(Service::Peers),
-        listen_partials: listen(Service::Partials),
-        groups: groups.map(|(id, at)| (id, at.partials)).collect(),
-        checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
-        outage_after_ms: 0,
-        standstill_after_ms: 0,
-        ledger,
-        witnesses,
-        keepers,
-        token,
-        callers,
-        peer_seed,
-        watermark_key,
-    }
-}
-
-/// Where every group listens, unless it is a shard, and its first weight.
+/// Every group, with its first weight.
 pub(crate) fn groups_of(topology: &Topology) -> BTreeMap<GroupId, configuration::Group> {
-    let nodes = topology.nodes();
-    let of = |group, service| {
-        let replicas = nodes.iter().filter(|node| node.group == Some(group) && !node.writes_segments());
-        replicas.map(|node| node.address(service)).collect()
-    };
     let entry = |id| {
-        let (hosts, partials) = (of(id, Service::Main), of(id, Service::Partials));
-        (id, configuration::Group { weight: topology.weight(id), hosts, partials })
+        (id, configuration::Group { weight: topology.weight(id), hosts: Vec::new(), partials: Vec::new() })
     };
-    nodes.iter().filter_map(|node| node.group).map(entry).collect()
+    topology.shards().into_iter().map(entry).collect()
 }

@@ -198,11 +198,6 @@ impl Deployment {
     }
 }
 
-/// Where an aggregator whose data is in `data` keeps a copy of the build that it is sealed to.
-pub fn kept_build(data: &Path) -> PathBuf {
-    data.with_extension("binary")
-}
-
 impl MachineFolder {
     /// The machine whose folder is `folder`, if it is one.
     pub fn at(folder: impl AsRef<Path>) -> Option<Self> {

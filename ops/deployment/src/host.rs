@@ -1,4 +1,4 @@
-//! The file that configures an aggregator's host, for either core.
+//! The file that configures an aggregator's host.
 
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
@@ -9,9 +9,9 @@ use serde_json::{Map, Value};
 use transport::{Callers, RoleToken};
 use witness_client::Seat;
 
-use crate::{Core, MachineFolder, Role, read_toml};
+use crate::{MachineFolder, Role, read_toml};
 
-/// What the hosts of both cores are told alike.
+/// What all hosts are told alike.
 #[derive(Deserialize)]
 pub(crate) struct Common {
     pub ledger: Vec<String>,
@@ -24,15 +24,8 @@ pub(crate) struct Common {
     pub peer_seed: Seed,
 }
 
-impl Core {
-    /// The name of a host's file, by which `tally run` knows which host to start.
-    pub fn host_file(self) -> &'static str {
-        match self {
-            Self::Raft => "aggregator-host.json",
-            Self::Segments => "node.json",
-        }
-    }
-}
+/// The name of that file, in a machine's folder.
+pub const NODE_FILE: &str = "node.json";
 
 impl MachineFolder {
     /// The host's settings, or as many of them as `T` has.

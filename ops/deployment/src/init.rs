@@ -19,11 +19,11 @@ use transport::{BearerToken, Identity, Party, PlainText, RoleToken};
 use witness_client::{Seat, StockWitness};
 
 use crate::{
-    Core, Deployment, Machine, MachineFolder, Node, Placement, Role, Service, Topology,
+    Deployment, Machine, MachineFolder, Node, Placement, Role, Service, Topology,
     authority::Authority,
     chips::ChipMaker,
     endorsers::{ENDORSERS, TRIAL_ENDORSERS, TrialEndorsers},
-    extend::{groups_of, replica_config},
+    extend::groups_of,
     files::{PROGRAM, PUBLIC, SECRET, write, write_toml},
     folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     host::Common,
@@ -44,8 +44,6 @@ pub struct Options<'a> {
     pub days_per_token: RunLength,
     /// A [`platform::ClockPlan`] for every node to follow. It must exist before they start.
     pub clock_plan: Option<PathBuf>,
-    /// How much log an aggregator writes between checkpoints. A ledger replica writes an eighth of that.
-    pub checkpoint_every_bytes: u64,
     /// See [`ledger::Config::probe_hour_ms`].
     pub probe_hour_ms: Option<u64>,
     /// The aggregator that the first groups are to run. Each of their folders gets it as its
@@ -78,7 +76,6 @@ impl Default for Options<'_> {
             no_noise_jobs: false,
             days_per_token: RunLength::DEFAULT,
             clock_plan: None,
-            checkpoint_every_bytes: 64 << 20,
             probe_hour_ms: None,
             build: None,
             dial: None,
@@ -117,7 +114,6 @@ struct Secrets {
     log: Seed,
     ledger_peers: Seed,
     aggregator_peers: Seed,
-    watermark_key: witness_client::WatermarkKey,
     /// Behind the credentials that the issuer takes, if there is one.
     accounts: Option<Seed>,
     gateway: Option<Seed>,
@@ -182,7 +178,6 @@ impl Secrets {
             endorsers,
             vendor_seed,
             vendor,
-            watermark_key: witness_client::WatermarkKey::generate(&log),
             log,
             ledger_peers: Seed::generate(),
             aggregator_peers: Seed::generate(),
@@ -348,19 +343,10 @@ impl<'a> Writer<'a, '_> {
             callers: self.secrets.operator.callers_of(Party::Aggregator),
             peer_seed: self.secrets.aggregator_peers.clone(),
         };
-        let core = node.core.expect("an aggregator has a core");
-        let host = match core {
-            Core::Raft => json!(aggregator_host::HostConfig {
-                machines: self.peers(node),
-                groups: self.groups(node, Service::Partials),
-                checkpoint_every_bytes: self.options.checkpoint_every_bytes,
-                ..replica_config(self.topology, node, listen, common, self.secrets.watermark_key.clone())
-            }),
-            Core::Segments => json!(node::NodeConfig {
-                dial: self.detours(node, &[Service::Main, Service::Partials]),
-                ..node_config(self.topology, node, listen, common, self.options.clock_plan.is_some())?
-            }),
-        };
+        let host = json!(node::NodeConfig {
+            dial: self.detours(node, &[Service::Main, Service::Partials]),
+            ..node_config(self.topology, node, listen, common, self.options.clock_plan.is_some())?
+        });
         if let Some(binary) = &self.options.build {
             write(&folder.own_build(), PROGRAM, binary)?;
         }
@@ -371,7 +357,7 @@ impl<'a> Writer<'a, '_> {
             trial_endorsers: trial_endorsers.signers(),
             clock_plan: self.clock_plan()?,
         };
-        maker.make().install(folder, trust, core, host)
+        maker.make().install(folder, trust, host)
     }
 
     fn front(

@@ -34,7 +34,6 @@ mod change;
 mod chips;
 mod cluster;
 mod configure;
-mod dead_groups;
 mod endorsers;
 mod extend;
 mod files;
@@ -65,17 +64,17 @@ mod triples;
 mod update;
 
 pub use self::node::{Core, Node, Role, Service};
-pub use change::Upgrade;
 pub use chips::admit_chip;
 pub use cluster::Cluster;
 pub use files::read_toml;
-pub use folder::{Deployment, MachineFolder, kept_build};
+pub use folder::{Deployment, MachineFolder};
 pub use gateway::{add_gateway_key, offer_gateway_key, retire_gateway_keys};
+pub use host::NODE_FILE;
 pub use init::{Dial, Link, Options, init};
 pub use kernel::Usage;
 pub use loopback::Loopback;
 pub use migrate::Task;
-pub use moves::{move_machine, require_known_moves, require_unmoved, set_written_off, written_off_but_back};
+pub use moves::{move_machine, require_known_moves, require_unmoved};
 pub use outside_witness::{
     join_as_witness, make_witness_key, plain_text_at_witnesses, stock_witnesses, witness_addresses,
 };

@@ -6,7 +6,7 @@ use protocol::GroupId;
 use serde_json::{Map, Value};
 
 use crate::{
-    Core, Operator, Phase, Role, Survey, lacks_group,
+    Operator, Phase, Role, Survey, lacks_group,
     update::{read_settings, write_settings},
 };
 
@@ -51,9 +51,6 @@ impl Survey {
         tasks.extend(if needs_rotation { vec![Task::RotateTokens] } else { plain });
 
         let groups = self.groups()?;
-        for group in groups.iter().filter(|group| group.core() == Core::Raft) {
-            tasks.push(Task::RemoveGroup(group.id, self.phase(group.id).await?));
-        }
         let document = &self.config.document;
         let is_missed = |id: &&GroupId| !document.is_shard(**id) && groups.iter().all(|it| it.id != **id);
         tasks.extend(document.groups.keys().filter(is_missed).map(|id| Task::Other(lacks_group(*id))));

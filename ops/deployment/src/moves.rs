@@ -1,16 +1,12 @@
 //! Giving a machine a new address. Other machines' configurations keep the old one, and are told where to dial
 //! instead by a [`MOVES_FILE`].
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
-    path::Path,
-};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use platform::{replace_file, replace_public_file};
 use serde_json::json;
-use transport::{MOVES_FILE, PlainText, WRITTEN_OFF, Whereabouts};
+use transport::{MOVES_FILE, PlainText, Whereabouts};
 
 use crate::{
     Deployment, Machine, Node, NodeStatus, Operator, Role, Service, Topology,
@@ -60,52 +56,6 @@ pub(crate) fn publish_addresses(
     Ok(())
 }
 
-/// Writes into every machine's folder whether the machine `name` stands declared lost. Returns whether that is news.
-///
-/// Its peers forget a declaration with their data, and this is how they still know not to rely on its old disk.
-pub fn set_written_off(deployment: &Deployment, name: &str, is_written_off: bool) -> Result<bool> {
-    let (editing, mut moves) = (Editing::begin(deployment)?, Moves::read(deployment)?);
-    let before = moves.text();
-    let nodes = editing.topology.nodes().into_iter();
-    for node in
-        nodes.filter(|node| node.machine == name && node.role.is_replicated() && !node.writes_segments())
-    {
-        let address = node.address(Service::Peers);
-        // Release 0.1 marked the ledger's machines too.
-        _ = if is_written_off && node.role == Role::Aggregator {
-            moves.0.insert(address, WRITTEN_OFF.into())
-        } else {
-            moves.0.remove(&address)
-        };
-    }
-    let is_news = moves.text() != before;
-    if is_news {
-        moves.1 = platform::real_ms().max(moves.1.saturating_add(1));
-        moves.write(deployment, &editing.topology)?;
-    }
-    Ok(is_news)
-}
-
-/// The machines that stand declared lost, although by these `answers` of the `nodes` all their replicas have caught up and vote.
-/// Their disks are no longer old, so the mark only makes a cold start wait.
-pub fn written_off_but_back(
-    deployment: &Deployment,
-    nodes: &[Node],
-    answers: &[Result<NodeStatus>],
-) -> Result<BTreeSet<String>> {
-    let moves = Moves::read(deployment)?;
-    let (mut marked, mut absent) = (BTreeSet::new(), BTreeSet::new());
-    for (node, answer) in nodes.iter().zip(answers).filter(|(node, _)| node.role.is_replicated()) {
-        if moves.0.get(&node.address(Service::Peers)).is_some_and(|now| now == WRITTEN_OFF) {
-            marked.insert(node.machine.clone());
-        }
-        if !answer.as_ref().is_ok_and(|status| status.replica.as_ref().is_some_and(|it| it.is_serving())) {
-            absent.insert(node.machine.clone());
-        }
-    }
-    Ok(&marked - &absent)
-}
-
 /// Fails if a machine, other than those `named`, has moved and the topology does not know it. To write this folder's moves
 /// would then undo that one. Machines' folders may tell, and so may the ledger's running replicas.
 pub async fn require_known_moves(deployment: &Deployment, named: &[String]) -> Result<()> {
@@ -133,21 +83,6 @@ impl Moves {
         answers: &[Result<NodeStatus>],
     ) -> Result<()> {
         let own = Self::at(&deployment.machine(&node.machine).path().join(MOVES_FILE))?;
-        let peers = if node.role.is_replicated() && !node.writes_segments() {
-            node.address(Service::Peers)
-        } else {
-            String::new()
-        };
-        let is_lost =
-            |moves: &BTreeMap<String, String>| moves.get(&peers).is_some_and(|now| now == WRITTEN_OFF);
-        let mut copies =
-            answers.iter().flatten().map(|it| (&it.moves, it.moves_serial)).chain([(&own.0, own.1)]);
-        ensure!(
-            copies.all(|(moves, serial)| serial <= self.1 || is_lost(moves) == is_lost(&self.0)),
-            "{} has since been declared lost or replaced, so `admin/` is an old copy; use the newest, or copy a running \
-             machine's {MOVES_FILE} into admin/",
-            node.machine
-        );
         let files = answers.iter().flatten().map(|status| &status.moves).chain([&own.0]);
         // A machine that moves keeps its ports, so any other line leads to a proxy or a tunnel.
         let address = node.address(Service::Main);
@@ -232,14 +167,8 @@ fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Resul
             let (listen, listen_status) = (at(Service::Main), at(Service::Status));
             Ok(relay::Config { listen, listen_status, ..old })
         }),
-        Role::Aggregator => {
-            let mut changes =
-                json!({ "listen_host": at(Service::Main), "listen_partials": at(Service::Partials) });
-            if !node.writes_segments() {
-                changes["listen_peers"] = json!(at(Service::Peers));
-            }
-            folder.edit_host(changes)
-        }
+        Role::Aggregator => folder
+            .edit_host(json!({ "listen_host": at(Service::Main), "listen_partials": at(Service::Partials) })),
     }
 }
 

@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::time::timeout;
 use transport::Bytes;
 
-use crate::{Core, Group, Survey, survey::persist};
+use crate::{Group, Survey, survey::persist};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -27,7 +27,7 @@ impl Survey {
             Vec::from_iter(document.triples.get(&id).into_iter().flat_map(|triple| &triple.nodes));
         nodes.sort_by_key(|(_, node)| &node.machine);
         let (mut addresses, mut ports) = (Vec::new(), Vec::new());
-        for host in listed.hosts.iter().chain(nodes.iter().map(|(_, node)| &node.host)) {
+        for host in nodes.iter().map(|(_, node)| &node.host) {
             ensure!(
                 !matches!(timeout(DIAL_TIMEOUT, transport::connect(host)).await, Ok(Ok(_))),
                 "{host} still answers, so group {id} is not lost; bring its machines into this folder, as docs/changing.md says"
@@ -37,9 +37,8 @@ impl Survey {
             ports.push(port.parse()?);
         }
 
-        let (core, binary) =
-            (if nodes.is_empty() { Core::Raft } else { Core::Segments }, self.binary_of(id).await?);
-        let mut topology = editing.with_group(id, listed.weight, core, &addresses, Hash::of(&binary))?;
+        let binary = self.binary_of(id).await?;
+        let mut topology = editing.with_group(id, listed.weight, &addresses, Hash::of(&binary))?;
         let replicas =
             topology.machines.iter_mut().filter_map(|it| it.aggregator.as_mut()).filter(|it| it.group == id);
         replicas.zip(ports).for_each(|(replica, port)| replica.port = port);

@@ -28,7 +28,7 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 /// What the roles' answers to `GET /status` have in common.
 #[derive(Clone, Debug, Deserialize)]
 pub struct NodeStatus {
-    /// Of a ledger replica or an aggregator.
+    /// Of a ledger replica.
     pub replica: Option<replica::Status>,
     /// The entries that it knows to be witnessed.
     #[serde(alias = "size")]
@@ -77,9 +77,6 @@ pub struct NodeStatus {
     /// The lines of its `moves.txt`.
     #[serde(default)]
     pub moves: BTreeMap<String, String>,
-    /// That file's serial.
-    #[serde(default)]
-    pub moves_serial: u64,
     /// The log's size when a ledger replica last had nothing more to plan.
     pub planned_size: Option<u64>,
     /// The key by which a keeper knows segments.
@@ -88,21 +85,19 @@ pub struct NodeStatus {
     pub plain_text: Option<transport::PlainText>,
     /// Of a front.
     pub front: Option<FrontStatus>,
-    /// Whether an aggregator with no leader gives receipts. It may do so before it is ready.
+    /// Whether an aggregator gives receipts. It may do so before it is ready.
     #[serde(default)]
     gives_receipts: bool,
-    /// Whether such an aggregator knows that its triple is being removed, and so takes no more uploads or files.
+    /// Whether an aggregator knows that its triple is being removed, and so takes no more uploads or files.
     #[serde(default)]
     pub is_closed: bool,
-    /// How many receipts an aggregator with no leader has just given.
+    /// How many receipts an aggregator has just given.
     #[serde(default)]
     pub uploads_lately: u64,
-    /// The last open slot in which a replica of a Raft group holds an upload. One of an earlier release does not say.
-    pub last_used_slot: Option<protocol::Slot>,
-    /// Each key and slot whose sections such an aggregator's enclave has refused to count.
+    /// Each key and slot whose sections an aggregator's enclave has refused to count.
     #[serde(default)]
     pub uncountable: Vec<(PublicKey, protocol::Slot)>,
-    /// What keeps an issuer from signing, or such an aggregator or a lone keeper from serving.
+    /// What keeps an issuer from signing, or an aggregator or a lone keeper from serving.
     lacks: Option<String>,
     /// The name of a keeper that runs alone, and so follows no checkpoints.
     seat: Option<String>,
@@ -137,7 +132,7 @@ impl NodeStatus {
         self.replica.as_ref().is_some_and(|replica| replica.role == replica::Role::Leader && replica.in_touch)
     }
 
-    /// Whether an aggregator with no leader saves uploads, though its store may not be refilled yet.
+    /// Whether an aggregator saves uploads, though its store may not be refilled yet.
     pub fn takes_uploads(&self) -> bool {
         self.gives_receipts || self.waiting_for().is_none()
     }
@@ -220,13 +215,6 @@ impl Operator {
     /// The copies of release 0.1's settings that the front `node` has on its disk.
     pub async fn directory_copies(&self, node: &Node) -> Result<Vec<DirectoryCopy>> {
         Ok(protocol::decode(&self.call(node, Method::GET, COPIES_PATH, COMMAND_TIMEOUT).await?)?)
-    }
-
-    /// Tells the replica `node` that its fellow on `machine` is gone for good, and not to be waited for.
-    pub async fn declare_lost(&self, node: &Node, machine: &str) -> Result<()> {
-        self.call(node, Method::POST, &format!("/v1/machines/{machine}/lost"), COMMAND_TIMEOUT)
-            .await
-            .map(drop)
     }
 
     /// Whether `node` is a relay whose status port has no TLS, as when another party runs it with no secret of ours. That port is

@@ -322,8 +322,7 @@ impl Survey {
     /// again, or hand anything over.
     pub(crate) fn is_removed_node(&self, node: &crate::Node) -> bool {
         let configuration::Document { removed, triples, .. } = &self.config.document;
-        node.writes_segments()
-            && node.group.is_some_and(|group| removed.contains(&group) && !triples.contains_key(&group))
+        node.group.is_some_and(|group| removed.contains(&group) && !triples.contains_key(&group))
     }
 
     pub(crate) fn keys_of(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {

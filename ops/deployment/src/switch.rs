@@ -4,26 +4,9 @@ use anyhow::{Result, ensure};
 use configuration::{Configuration, Triple};
 use protocol::{Day, Hash};
 
-use crate::{Core, Node, Operator, Survey, survey::follow_to_the_end, triples::require_runs_on_nodes};
+use crate::{Operator, Role, Survey, survey::follow_to_the_end};
 
 impl Survey {
-    /// Fails if an upgrade to `binary`, whose new groups have this `core`, would have nodes run a build that they cannot.
-    pub fn require_runnable(&self, binary: &[u8], core: Core) -> Result<()> {
-        let is_for_nodes = core == Core::Segments || self.has_shards_to_switch(Hash::of(binary));
-        if is_for_nodes { require_runs_on_nodes(binary) } else { Ok(()) }
-    }
-
-    /// Fails if only nodes serve, since an upgrade gives those no successors.
-    pub fn require_a_raft_group(&self) -> Result<()> {
-        let groups = self.undrained_groups()?;
-        ensure!(
-            groups.is_empty() || groups.iter().any(|group| group.core() == Core::Raft),
-            "an upgrade leaves nodes as nodes, and there is no Raft group. To go back to Raft, run `tally group add --core raft`, \
-             and then drain the others. Nothing was changed"
-        );
-        Ok(())
-    }
-
     /// Whether some shard that is not drained has yet to be [switched](Self::switch_shards) to `build`.
     pub fn has_shards_to_switch(&self, build: Hash) -> bool {
         let (document, day) = (&self.config.document, self.first_unsettled_day());
@@ -62,7 +45,7 @@ impl Survey {
     pub fn switched_from(&self, build: Hash) -> Option<Day> {
         let has_other = |day: &Day| {
             let mut keys = self.catalog.first_token_offer(*day).into_iter().flat_map(|offer| offer.keys());
-            keys.any(|key| self.config.document.is_shard(key.group) && key.build() != build)
+            keys.any(|key| key.build() != build)
         };
         self.settled_days().map(|(day, _)| day).filter(has_other).last().map(|day| Day(day.0 + 1))
     }
@@ -83,12 +66,13 @@ impl Survey {
 
     fn offers_a_shard_the_wrong_build(&self) -> bool {
         let (document, mut keys) = (&self.config.document, self.offer().into_iter().flat_map(|it| it.keys()));
-        keys.any(|key| document.is_shard(key.group) && Some(key.build()) != document.build)
+        keys.any(|key| Some(key.build()) != document.build)
     }
 
     async fn runs_on_every_triple(&self, build: Hash) -> Result<bool> {
-        let nodes =
-            Vec::from_iter(self.deployment.topology()?.nodes().into_iter().filter(Node::writes_segments));
+        let nodes = Vec::from_iter(
+            self.deployment.topology()?.nodes().into_iter().filter(|it| it.role == Role::Aggregator),
+        );
         let statuses = Operator::new(&self.deployment)?.statuses(&nodes).await;
         let running = nodes
             .iter()

@@ -1,4 +1,4 @@
-//! Aggregators of the core that writes segments: their numbers, their files, and their places in the configuration.
+//! The nodes: their numbers, their files, and their places in the configuration.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +14,7 @@ use serde_json::json;
 use transport::{Client, Party};
 
 use crate::{
-    Deployment, MachineFolder, Node, Operator, Service, Survey, Topology, host::Common,
+    Deployment, MachineFolder, Node, NodeStatus, Operator, Role, Service, Survey, Topology, host::Common,
     segments_key::segments_seed, survey::persist,
 };
 
@@ -32,7 +32,7 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The triples as they were first made.
 pub(crate) fn triples_of(topology: &Topology) -> Result<BTreeMap<GroupId, Triple>> {
     let mut triples = BTreeMap::<_, Triple>::new();
-    for node in topology.nodes().into_iter().filter(Node::writes_segments) {
+    for node in topology.nodes().into_iter().filter(|node| node.role == Role::Aggregator) {
         let group = node.group.expect("an aggregator has a group");
         let (host, partials) = (node.address(Service::Main), node.address(Service::Partials));
         let triple = triples.entry(group).or_default();
@@ -71,7 +71,7 @@ pub(crate) fn node_config(
     })
 }
 
-/// Fails if `binary` is of release 0.1. Every later enclave has these words, with which it refuses a Raft group's requests on a node.
+/// Fails if `binary` is of release 0.1. Every later enclave has these words, with which it refuses that release's requests.
 pub(crate) fn require_runs_on_nodes(binary: &[u8]) -> Result<()> {
     const WORDS: &[u8] = b"a node's enclave does not answer that";
     ensure!(
@@ -170,16 +170,23 @@ impl Survey {
         self.config.document.shards().any(|shard| shard != group && may_have_uploads(shard))
     }
 
-    /// Whether `group` runs Raft, or has a node that serves. A shard's key shows nothing of that, since any node gives it.
+    /// Whether `group` has a node that serves. A shard's key shows nothing of that, since any node gives it.
     pub(crate) async fn has_started(&self, group: GroupId) -> Result<bool> {
         let writers = self.writers_of(group)?;
         let statuses = Operator::new(&self.deployment)?.statuses(&writers).await;
-        Ok(writers.is_empty() || statuses.iter().flatten().any(|status| status.takes_uploads()))
+        Ok(statuses.iter().flatten().any(|status| status.takes_uploads()))
+    }
+
+    /// What those of the nodes of `groups` say that answer.
+    pub(crate) async fn statuses_of(&self, groups: &BTreeSet<GroupId>) -> Result<Vec<NodeStatus>> {
+        let mut nodes = self.deployment.topology()?.nodes();
+        nodes.retain(|node| node.group.is_some_and(|group| groups.contains(&group)));
+        Ok(Operator::new(&self.deployment)?.patient_statuses(&nodes).await.into_iter().flatten().collect())
     }
 
     fn writers_of(&self, group: GroupId) -> Result<Vec<Node>> {
         let nodes = self.deployment.topology()?.nodes().into_iter();
-        Ok(nodes.filter(|node| node.writes_segments() && node.group == Some(group)).collect())
+        Ok(nodes.filter(|node| node.group == Some(group)).collect())
     }
 
     /// Whether a segment on the triple of `group` may hold uploads that some shard has not counted.
@@ -248,11 +255,11 @@ fn next_number(group: GroupId, triple: &Triple) -> Result<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Core, Shape};
+    use crate::Shape;
 
     #[test]
     fn a_replaced_nodes_number_is_lost_and_never_given_again() {
-        let topology = Topology::local(Shape { groups: 2, core: Core::Segments, ..Shape::default() }, "::1");
+        let topology = Topology::local(Shape { groups: 2, ..Shape::default() }, "::1");
         let mut document = Document { triples: triples_of(&topology).unwrap(), ..Document::default() };
         document.lost_nodes.insert(1003);
         assert_eq!([(); 2].map(|()| renumber(&mut document, "aggregator-1-3").unwrap()), [1004, 1005]);

@@ -111,8 +111,7 @@ fn the_dial_hook_sees_each_link_once_and_redirects_only_its_caller() {
         assert!(seen.insert((from.name.clone(), to.name.clone(), service)));
         format!("{}.to.{}.{service:?}:1", from.name, to.name)
     };
-    let topology =
-        local(Shape { groups: 2, replicas: 5, fronts: 2, tokens: true, relays: 1, ..Shape::default() });
+    let topology = local(Shape { groups: 2, replicas: 5, fronts: 2, tokens: true, relays: 1 });
     init(&topology, &folder, Options { dial: Some(&mut dial), ..Options::default() }).unwrap();
     for (from, to, service) in &seen {
         assert_eq!(holders(folder.path(), &format!("{from}.to.{to}.{service:?}:1")), [from.as_str()]);

@@ -1,5 +1,5 @@
-//! Gathering one group's uploads into batches. A batch costs one request, and up to one Raft entry and one fsync
-//! on each replica, however many uploads it holds.
+//! Gathering uploads into batches. A batch costs one request, and up to one fsync
+//! on each store, however many uploads it holds.
 
 use std::{
     sync::{

@@ -1,14 +1,10 @@
-//! Getting a batch to one of a group's replicas, whichever of them are dead, frozen or cut off.
+//! Getting a batch to some node, whichever of them are dead, frozen or cut off.
 //!
-//! A batch may be delivered any number of times. So rather than wait to learn that a replica has failed, we send
+//! A batch may be delivered any number of times. So rather than wait to learn that a node has failed, we send
 //! the batch to another as well and take the first answer. This is called hedging.
 //!
-//! A hedged batch is logged twice, so hedging a group that is merely slow makes it slower still. Silence alone cannot
-//! tell slow from dead, but the answers to our reminders can: they need no disk. So a batch stays with a replica for
-//! as long as that replica keeps saying that it has a quorum. See `journal/slow-disks.md`.
-//!
-//! Nodes take the place of a shard's replicas. Each commits alone, so a batch that is late at one always goes to another too. They
-//! do not take turns, since a commit costs the same however little it holds. See `journal/receipts-from-nodes.md`.
+//! Each node commits alone, so a batch that is late at one always goes to another too. They do not take turns, since a commit costs
+//! the same however little it holds. See `journal/receipts-from-nodes.md`.
 
 mod blockage;
 mod nodes;
@@ -16,7 +12,7 @@ mod nodes;
 use std::{
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -26,8 +22,7 @@ use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use protocol::{
     Slot, decode, encode,
     service::{
-        BEGUN_HEADER, Batch, COMMITTED_HEADER, FOLLOWER_HEADER, Outcome, REMINDER, REMINDER_PATH,
-        ReminderAnswer, UPLOADS_PATH,
+        BEGUN_HEADER, Batch, COMMITTED_HEADER, Outcome, REMINDER, REMINDER_PATH, ReminderAnswer, UPLOADS_PATH,
     },
 };
 use tokio::{
@@ -39,42 +34,40 @@ use transport::{Client, Method};
 use self::blockage::Blockage;
 use crate::lateness::Timings;
 
-/// Long enough for an election. After it, phones are told to retry, unless a live replica has their batch.
+/// After this, phones are told to retry, unless a live node has their batch.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// A replica with slow disks or witnesses may take longer.
+/// A node with slow disks or witnesses may take longer.
 const LONGEST_CALL: Duration = Duration::from_secs(6);
 const REMIND_EVERY: Duration = Duration::from_millis(250);
 const REMINDER_PATIENCE: Duration = Duration::from_secs(1);
-/// A replica counts as live for this long after it said that it has a quorum.
+/// A node counts as live for this long after it said that it has a quorum.
 const LIVE_FOR: Duration = Duration::from_millis(500);
-/// The group counts as reachable for this long after any replica said so. It outlasts an election.
+/// The nodes count as reachable for this long after any node said so. It outlasts a change of segment.
 const REACHABLE_FOR: Duration = Duration::from_secs(3);
-/// A replica that answers nothing at all for this long, while it has a batch, is passed over unless it is live. One that
-/// is only busy keeps answering earlier batches, so overload does not double the work.
-const SILENCE: Duration = Duration::from_millis(100);
-/// The same for a node, live or not, beyond the time that the last answer took.
+/// How often a call that is past its deadline looks whether its node is still live.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A node that answers nothing for this long while it has a batch, beyond the time that the last answer took, is passed over. One
+/// that is only busy keeps answering earlier batches, so overload does not double the work.
 const NODE_SILENCE: Duration = Duration::from_millis(60);
-/// A replica answers in about the order in which it was asked. A batch that was overtaken by one sent this much
+/// A node answers in about the order in which it was asked. A batch that was overtaken by one sent this much
 /// later is stuck on its connection, where one lost packet can cost a second.
 const OVERTAKEN_BY: Duration = Duration::from_millis(75);
-/// Between rounds in which every replica refused.
+/// Between rounds in which every node refused.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
-/// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back.
+/// How often a node that was passed over is sent a spare copy of a batch, to see if it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 /// About how much answers vary anyway.
 const LATENESS_STEP: Duration = Duration::from_millis(10);
 
 pub struct Dispatcher {
-    replicas: Vec<Arc<Replica>>,
-    are_nodes: bool,
-    turn: AtomicUsize,
+    nodes: Vec<Arc<Node>>,
     reminders: JoinSet<()>,
-    /// When any replica last answered a reminder with the news that it has a quorum.
+    /// When any node last answered a reminder with the news that it has a quorum.
     heard_of_quorum: Arc<Mutex<Option<Instant>>>,
     blockage: Arc<Blockage>,
 }
 
-struct Replica {
+struct Node {
     client: Client,
     address: String,
     health: Mutex<Health>,
@@ -95,27 +88,19 @@ enum Health {
     Answering {
         asked: Instant,
         last: Instant,
-        follows: bool,
     },
     PassedOver {
         probed: Instant,
     },
 }
 
-/// The order in which replicas are tried. A follower has to pass a batch on, so it must be two steps less late than
-/// the leader to go first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
-    Answering { steps: u128, follows: bool },
-    PassedOver,
-}
-
 impl Dispatcher {
+    /// For the nodes at `addresses`, of which the earlier are preferred.
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
         let now = Instant::now();
-        let health = || Mutex::new(Health::Answering { asked: now, last: now, follows: false });
-        let replica = |address| {
-            Arc::new(Replica {
+        let health = || Mutex::new(Health::Answering { asked: now, last: now });
+        let node = |address| {
+            Arc::new(Node {
                 client: client.clone(),
                 address,
                 health: health(),
@@ -127,26 +112,19 @@ impl Dispatcher {
             })
         };
         Self {
-            replicas: addresses.into_iter().map(replica).collect(),
-            are_nodes: false,
-            turn: AtomicUsize::new(0),
+            nodes: addresses.into_iter().map(node).collect(),
             reminders: JoinSet::new(),
             heard_of_quorum: Arc::default(),
             blockage: Arc::default(),
         }
     }
 
-    /// For the nodes at `addresses`, of which the earlier are preferred.
-    pub fn of_nodes(client: Client, addresses: Vec<String>) -> Self {
-        Self { are_nodes: true, ..Self::new(client, addresses) }
-    }
-
-    /// Starts the tasks that ask each replica whether it has a quorum, and the one that looks into unanswered batches.
+    /// Starts the tasks that ask each node whether it has a quorum, and the one that looks into unanswered batches.
     pub fn with_reminders(mut self) -> Self {
-        for replica in &self.replicas {
-            self.reminders.spawn(replica.clone().keep_reminding(self.heard_of_quorum.clone()));
+        for node in &self.nodes {
+            self.reminders.spawn(node.clone().keep_reminding(self.heard_of_quorum.clone()));
         }
-        self.reminders.spawn(self.blockage.clone().keep_testing(self.replicas.clone()));
+        self.reminders.spawn(self.blockage.clone().keep_testing(self.nodes.clone()));
         self
     }
 
@@ -162,23 +140,23 @@ impl Dispatcher {
             .is_some_and(|then| then.elapsed() < REACHABLE_FOR)
     }
 
-    /// The latest witnessed time that any replica has told us of.
+    /// The latest witnessed time that any node has told us of.
     pub fn witnessed_time(&self) -> u64 {
-        self.replicas.iter().map(|replica| replica.time.load(Relaxed)).max().unwrap_or(0)
+        self.nodes.iter().map(|node| node.time.load(Relaxed)).max().unwrap_or(0)
     }
 
     /// Has every later batch say that `slot` has begun. See [`BEGUN_HEADER`].
     pub fn note_begun(&self, Slot(slot): Slot) {
-        self.replicas.iter().for_each(|replica| _ = replica.begun.fetch_max(slot, Relaxed));
+        self.nodes.iter().for_each(|node| _ = node.begun.fetch_max(slot, Relaxed));
     }
 
-    /// One outcome for each upload, or `None` if no replica answered in time.
+    /// One outcome for each upload, or `None` if no node answered in time.
     pub async fn send(&self, batch: Batch) -> Option<Vec<Outcome>> {
         let body = Bytes::from(encode(&batch));
         drop(batch);
-        for replica in self.worth_probing().filter(|replica| replica.is_due_a_probe()) {
-            let (replica, body) = (replica.clone(), body.clone());
-            tokio::spawn(async move { replica.call_until(body, Instant::now() + PATIENCE).await });
+        for node in self.worth_probing().filter(|node| node.is_due_a_probe()) {
+            let (node, body) = (node.clone(), body.clone());
+            tokio::spawn(async move { node.call_until(body, Instant::now() + PATIENCE).await });
         }
         let deadline = Instant::now() + PATIENCE;
         while Instant::now() < deadline {
@@ -193,23 +171,20 @@ impl Dispatcher {
         None
     }
 
-    /// Offers `body` to each replica at most once. `None` if they all refuse.
+    /// Offers `body` to each node at most once. `None` if they all refuse.
     async fn round(&self, body: &Bytes, deadline: Instant) -> Option<Vec<Outcome>> {
         let mut calls = FuturesUnordered::new();
-        for replica in self.in_order(Instant::now()) {
+        for node in self.in_order(Instant::now()) {
             if Instant::now() >= deadline {
                 break;
             }
             let hedge_after = self.hedge_after(calls.len());
-            calls.push(
-                replica.call_until(body.clone(), deadline).map(move |answer| Some(replica).zip(answer)),
-            );
+            calls.push(node.call_until(body.clone(), deadline).map(move |answer| Some(node).zip(answer)));
             tokio::select! {
                 answer = calls.next() => if let Some(Some((answerer, outcomes))) = answer {
                     return Some(self.with_second_opinion(answerer, body, outcomes).await);
                 },
-                () = replica.fails_to_answer(), if !self.are_nodes => {}
-                () = replica.falls_silent(hedge_after), if self.are_nodes => {}
+                () = node.falls_silent(hedge_after) => {}
             }
         }
         while let Some(answer) = calls.next().await {
@@ -222,33 +197,16 @@ impl Dispatcher {
 
     /// How long an answer takes when nothing is in its way.
     fn usual(&self, now: Instant) -> Duration {
-        self.replicas.iter().filter_map(|replica| replica.timings().quickest(now)).min().unwrap_or_default()
-    }
-
-    /// By rank. Equals take turns, so that they share the work and a new leader is soon found.
-    fn in_order(&self, now: Instant) -> Vec<&Replica> {
-        let turn = self.turn.fetch_add(1, Relaxed);
-        let usual = self.usual(now);
-        if self.are_nodes {
-            return self.nodes_in_order(usual, now);
-        }
-        let mut ranked: Vec<_> =
-            self.replicas.iter().map(|replica| (replica.rank(usual, now), &**replica)).collect();
-        ranked.sort_by_key(|(rank, _)| *rank);
-        for equals in ranked.chunk_by_mut(|a, b| a.0 == b.0) {
-            equals.rotate_left(turn % equals.len());
-        }
-        ranked.into_iter().map(|(_, replica)| replica).collect()
+        self.nodes.iter().filter_map(|node| node.timings().quickest(now)).min().unwrap_or_default()
     }
 }
 
-impl Replica {
-    /// Each replica has a task of its own for this, so a frozen one delays nothing.
+impl Node {
+    /// Each node has a task of its own for this, so a frozen one delays nothing.
     async fn keep_reminding(self: Arc<Self>, heard_of_quorum: Arc<Mutex<Option<Instant>>>) {
-        let mut complained = false;
         loop {
             let asked = self.round_trips().ask(Instant::now());
-            let answer = self.remind(&mut complained).await;
+            let answer = self.remind().await;
             if let Some(answer) = &answer {
                 self.round_trips().answered(asked, Instant::now());
                 self.time.store(answer.time, Relaxed);
@@ -262,28 +220,22 @@ impl Replica {
         }
     }
 
-    async fn remind(&self, complained: &mut bool) -> Option<ReminderAnswer> {
+    async fn remind(&self) -> Option<ReminderAnswer> {
         let body = encode(&REMINDER).into();
         let answer = self.client.call(Method::POST, &self.address, REMINDER_PATH, body, REMINDER_PATIENCE);
-        let answer = answer.await.ok()?.ok();
-        let mistake = answer.as_ref().err().filter(|problem| problem.code == "wrong_group");
-        if let Some(problem) = mistake.filter(|_| !*complained) {
-            tracing::warn!("{} is the wrong address: {problem}", self.address);
-        }
-        *complained = mistake.is_some();
-        decode(&answer.ok()?.body).ok()
+        decode(&answer.await.ok()?.ok().ok()?.body).ok()
     }
 
     fn is_live(&self) -> bool {
         self.had_quorum.lock().expect("no holder panics").is_some_and(|then| then.elapsed() < LIVE_FOR)
     }
 
-    /// Waits past `deadline` only while the replica is live.
+    /// Waits past `deadline` only while the node is live.
     async fn call_until(&self, body: Bytes, deadline: Instant) -> Option<Vec<Outcome>> {
         let give_up = async {
             sleep_until(deadline.into()).await;
             while self.is_live() {
-                sleep(SILENCE).await;
+                sleep(LOOK_EVERY).await;
             }
         };
         tokio::select! { outcomes = self.call(body) => outcomes, () = give_up => None }
@@ -294,8 +246,7 @@ impl Replica {
         let timed = self.timings().ask(asked);
         let client = self.client.clone().with_header(BEGUN_HEADER, self.begun.load(Relaxed));
         let answer = client.call(Method::POST, &self.address, UPLOADS_PATH, body, LONGEST_CALL).await;
-        let says = |header| answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(header));
-        let (follows, committed) = (says(FOLLOWER_HEADER), says(COMMITTED_HEADER));
+        let committed = answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(COMMITTED_HEADER));
         let outcomes: Option<Vec<_>> = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
         let now = Instant::now();
         // An answer that needed no commit, as to a batch of junk, says nothing of how long the others take.
@@ -303,34 +254,10 @@ impl Replica {
             self.timings().answered(timed, now);
         }
         self.set(match &outcomes {
-            Some(outcomes) if !(follows && is_behind(outcomes)) => {
-                Health::Answering { asked, last: now, follows }
-            }
-            _ => Health::PassedOver { probed: now },
+            Some(_) => Health::Answering { asked, last: now },
+            None => Health::PassedOver { probed: now },
         });
         outcomes
-    }
-
-    /// Resolves when a batch that is sent now should go to another replica as well.
-    async fn fails_to_answer(&self) {
-        let sent = Instant::now();
-        loop {
-            sleep(SILENCE).await;
-            match self.health() {
-                Health::Answering { asked, .. } if asked > sent + OVERTAKEN_BY => return,
-                Health::Answering { last, .. } if last.elapsed() < SILENCE => {}
-                _ if self.is_live() => {}
-                // Its next probe must not be put off, or under a steady load none would ever be due.
-                Health::PassedOver { .. } => return,
-                Health::Answering { .. } => return self.set(Health::PassedOver { probed: Instant::now() }),
-            }
-        }
-    }
-
-    fn rank(&self, usual: Duration, now: Instant) -> Rank {
-        let Health::Answering { follows, .. } = self.health() else { return Rank::PassedOver };
-        let steps_late = self.timings().late_by(usual, now).as_millis() / LATENESS_STEP.as_millis();
-        Rank::Answering { steps: steps_late + u128::from(follows), follows }
     }
 
     fn is_due_a_probe(&self) -> bool {
@@ -356,12 +283,6 @@ impl Replica {
     fn set(&self, health: Health) {
         *self.health.lock().expect("no holder panics") = health;
     }
-}
-
-/// Whether these are the answers of a replica that lacks the current offer. It gives them at once, so it would never
-/// be late. A few prove nothing: anyone can send an upload whose key has been erased.
-fn is_behind(outcomes: &[Outcome]) -> bool {
-    2 * outcomes.iter().filter(|outcome| **outcome == Outcome::Unknown).count() > outcomes.len()
 }
 
 #[cfg(test)]

@@ -39,8 +39,12 @@ impl Groups {
         client: Client,
         settings: Arc<Settings>,
     ) -> Arc<Self> {
-        let routes = first.iter().map(|it| (it.id, Route::to_group(&client, it.id, &it.addresses))).collect();
-        let groups = Arc::new(Self { routes: RwLock::new(routes), to_nodes: Mutex::default(), settings });
+        // These serve until there is a configuration.
+        let nodes = Vec::from_iter(first.iter().flat_map(|it| it.addresses.clone()));
+        let shared = batcher(&client, &nodes);
+        let route = |it: Group| (it.id, Route::new(&client, it.id, shared.clone(), &nodes, it.addresses));
+        let routes = RwLock::new(first.into_iter().map(route).collect());
+        let groups = Arc::new(Self { routes, to_nodes: Mutex::new(Some((nodes, shared))), settings });
         let follower = groups.clone();
         tokio::spawn(async move { follower.settings.watch(|| follower.reroute(&client, &dial)).await });
         groups
@@ -64,7 +68,7 @@ impl Groups {
         !backed_up.is_empty() && on_offer().iter().all(|group| backed_up.contains(group))
     }
 
-    /// Whether a replica of `group` has lately told this front that it has a quorum.
+    /// Whether a node has lately told this front that it has a quorum.
     pub fn reaches(&self, group: GroupId) -> bool {
         self.get(group).is_some_and(|route| route.batcher.reaches_quorum())
     }
@@ -94,38 +98,30 @@ impl Groups {
         to_nodes.take_if(|(addresses, _)| *addresses != nodes);
         let mut routes = self.routes.write().expect("no writer panics");
         routes.retain(|id, _| !document.removed.contains(id));
-        for (&id, group) in document.groups.iter().filter(|(id, _)| !document.removed.contains(id)) {
-            if document.is_shard(id) {
-                let new = || (nodes.clone(), batcher(Dispatcher::of_nodes(client.clone(), nodes.clone())));
-                let batcher = to_nodes.get_or_insert_with(new).1.clone();
-                let replicas = Replicas::new(naming(client, id), nodes.clone());
-                let own = document.triples.get(&id).into_iter().flat_map(|triple| triple.nodes.values());
-                let members = own.map(|node| address_of(node, dial)).collect();
-                routes.insert(id, Route::new(batcher, replicas, members));
-            } else {
-                routes.entry(id).or_insert_with(|| Route::to_group(client, id, &group.hosts));
-            }
+        for &id in document.groups.keys().filter(|id| !document.removed.contains(id)) {
+            let batcher = to_nodes.get_or_insert_with(|| (nodes.clone(), batcher(client, &nodes))).1.clone();
+            let own = document.triples.get(&id).into_iter().flat_map(|triple| triple.nodes.values());
+            let members = own.map(|node| address_of(node, dial)).collect();
+            routes.insert(id, Route::new(client, id, batcher, &nodes, members));
         }
     }
 }
 
 impl Route {
-    fn new(batcher: Arc<Batcher>, replicas: Replicas, members: Vec<String>) -> Arc<Self> {
+    fn new(
+        client: &Client,
+        id: GroupId,
+        batcher: Arc<Batcher>,
+        nodes: &[String],
+        members: Vec<String>,
+    ) -> Arc<Self> {
+        let replicas = Replicas::new(client.clone().with_header(GROUP_HEADER, id.0), nodes.to_vec());
         Arc::new(Self { batcher, replicas, members, inquiries: Semaphore::new(MAX_INQUIRIES) })
     }
-
-    fn to_group(client: &Client, id: GroupId, addresses: &[String]) -> Arc<Self> {
-        let batcher = batcher(Dispatcher::new(naming(client, id), addresses.to_vec()));
-        Self::new(batcher, Replicas::new(naming(client, id), addresses.to_vec()), addresses.to_vec())
-    }
 }
 
-fn batcher(dispatcher: Dispatcher) -> Arc<Batcher> {
-    Arc::new(Batcher::start(dispatcher.with_reminders()))
-}
-
-fn naming(client: &Client, group: GroupId) -> Client {
-    client.clone().with_header(GROUP_HEADER, group.0)
+fn batcher(client: &Client, nodes: &[String]) -> Arc<Batcher> {
+    Arc::new(Batcher::start(Dispatcher::new(client.clone(), nodes.to_vec()).with_reminders()))
 }
 
 /// Every front prefers the same nodes, so that their batches share commits.

@@ -3,35 +3,24 @@
 use std::fs;
 
 use anyhow::{Result, ensure};
-use deployment::{Deployment, Node, Operator, Role, read_toml, replace_machine, set_written_off};
+use deployment::{Deployment, Node, Operator, Role, read_toml, replace_machine};
 use front::api;
 use protocol::{Subject, chip_id};
 
 /// `tally machine lost`.
-pub async fn declare_lost(deployment: &Deployment, operator: &Operator, lost: &[Node]) -> Result<()> {
-    for node in lost {
-        set_written_off(deployment, &node.machine, true)?;
-    }
-    let nodes = deployment.topology()?.nodes();
+pub async fn declare_lost(deployment: &Deployment, lost: &[Node]) -> Result<()> {
     for node in lost.iter().filter(|node| node.role == Role::Aggregator) {
-        if node.writes_segments() {
-            deployment.declare_node_lost(&node.machine).await?;
-            continue;
-        }
-        for survivor in nodes.iter().filter(|other| other.is_peer_of(node) && !lost.contains(other)) {
-            operator.declare_lost(survivor, &node.machine).await?;
-        }
+        deployment.declare_node_lost(&node.machine).await?;
     }
     Ok(())
 }
 
 /// `tally machine replace`, at the same address.
 pub async fn replace(deployment: &Deployment, node: &Node, is_endorsed: bool) -> Result<()> {
-    if node.writes_segments() {
+    if node.role == Role::Aggregator {
         deployment.renumber_lost_node(&node.machine).await?;
     }
     replace_machine(deployment, &node.machine)?;
-    set_written_off(deployment, &node.machine, false)?;
     if !is_endorsed {
         // The trial endorsers have signed at once, which other parties would not have.
         let machine = deployment.machine(&node.machine);

@@ -1,7 +1,5 @@
 //! The rounds that each scenario draws from. One that is listed twice is drawn twice as often.
 
-use deployment::Core;
-
 use crate::{
     Scenario,
     faults::Round::{self, *},
@@ -23,17 +21,6 @@ const STORM: &[Round] = &[
     ForgetfulKeepers, ForgetfulKeepers, UnsyncedWrites, DroppedWrites, LastGoodCopy, Twin, LostMajority,
 ];
 
-/// Two of Raft's rounds in three are random besides.
-#[rustfmt::skip]
-const RAFT: &[Round] = &[
-    Random, MovingCut, InterruptedColdStart, LastGoodCopy, UnsyncedWrites, DroppedWrites, LostMajority, AbandonedDisk,
-    StalledRelease, IssuerPowerCuts, LongChain,
-];
-
-pub fn of(scenario: Scenario, core: Core) -> &'static [Round] {
-    match (core, scenario) {
-        (Core::Raft, _) => RAFT,
-        (Core::Segments, Scenario::Storm) => STORM,
-        (Core::Segments, _) => DEPLOYMENT,
-    }
+pub fn of(scenario: Scenario) -> &'static [Round] {
+    if scenario == Scenario::Storm { STORM } else { DEPLOYMENT }
 }

@@ -12,7 +12,7 @@ mod workload;
 use std::{cell::RefCell, fs, path::Path, rc::Rc, thread::sleep, time::Duration};
 
 use ::deployment::{
-    Binaries, Core, Deployment, MachineFolder, Node, NodeStatus, Operator, Options, Role, Topology, init,
+    Binaries, Deployment, MachineFolder, Node, NodeStatus, Operator, Options, Role, Topology, init,
 };
 use anyhow::{Context, Result, bail, ensure};
 use fleet::Served;
@@ -21,11 +21,11 @@ use protocol::{GRACE_SECONDS, GroupId, Slot};
 use rand::seq::SliceRandom;
 use tokio::runtime::{Builder, Runtime};
 
-use self::workload::{NO_CHECKPOINTS, Setting};
+use self::workload::Setting;
 use crate::{
     Choices, Scenario,
     faults::{Faults, Peers, Round, Server, Service, System},
-    kernel::{Image, MachineId, Random, kernel, wait_for_line},
+    kernel::{Image, MachineId, Random, kernel},
 };
 
 const FOLDER: &str = "/deployment";
@@ -85,9 +85,9 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
         faults.play_round(began + PRELUDE)?;
         faults.demand_that_losses_are_logged()?;
     }
-    // These take the longest, so they come first. A run without checkpoints has no snapshot to restore.
+    // These take the longest, so they come first.
     let mut agenda = vec![Round::SickMinority];
-    agenda.extend((setting.checkpoint_every_bytes != NO_CHECKPOINTS).then_some(Round::SlowRestore));
+    agenda.extend(setting.refills_slowly.then_some(Round::SlowRestore));
     agenda.shuffle(random);
     while kernel().now < calm && report.borrow().is_none() {
         if !(is_long && faults.play_lasting_round(agenda.pop())?) {
@@ -105,9 +105,7 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
 
     let unmarked = faults.forgot_everywhere_at.map(|at| at - setting.unmarked_for()..at);
     let saved_by_new_build = history::judge(HISTORY, &faults.records, began, unmarked)?;
-    if choices.core == Core::Segments {
-        cluster.demand_no_problems()?;
-    }
+    cluster.demand_no_problems()?;
     // The fleet knows nothing of our faults, so the silences that it reports are judged here.
     if let Some(why) = report.unhealed.filter(|_| report.silences.is_empty()) {
         bail!(why);
@@ -116,8 +114,7 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
     for gap in &report.silences {
         faults.check_last_silence(gap.group.0, at(gap.from_s)..at(gap.to_s))?;
     }
-    // A group that an upgrade adds or drains is not meant to give receipts all the time.
-    for gap in report.gaps.iter().filter(|_| !setting.upgrades || choices.core == Core::Segments) {
+    for gap in &report.gaps {
         faults.check_gap_in_receipts(Peers::Group(gap.group.0), at(gap.from_s), at(gap.to_s))?;
     }
     let (saved, offered) = (report.check_ins.acknowledged, report.check_ins.offered);
@@ -129,26 +126,6 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
         "{setting}; {saved} of {offered} check-ins saved{by_new_build}; releases {:?}; {faults}",
         report.releases
     ))
-}
-
-/// Starts a group in which one replica runs another build. It cannot begin, and the others must say why.
-pub fn play_with_another_build(choices: Choices, random: &mut Random) -> Result<String> {
-    let cluster = Cluster::new(
-        &Setting::draw(Scenario::AnotherBuild, choices, random)?,
-        platform::real_ms() / 1000,
-        Duration::ZERO,
-    )?;
-    fs::write(cluster.deployment.machine("aggregator-0-1").own_build(), "another aggregator")?;
-    for server in cluster.servers()? {
-        let machine = kernel().add_machine(&server.name);
-        kernel().start(machine, move || (server.main)(&server.folder));
-    }
-    wait_for_line("is waiting for", Duration::from_secs(10));
-    let complaint = cluster.complaint().unwrap_or_default();
-    let names_the_cause =
-        complaint.contains("aggregator-0-1 runs build") && !complaint.contains("what is down");
-    ensure!(names_the_cause, "the cause is not named: {complaint}");
-    Ok("the other build is named".into())
 }
 
 /// Starts the phones and analysts, on a machine that no fault strikes. Their report appears when they are done.
@@ -182,12 +159,7 @@ fn start_fleet(
 impl Cluster {
     /// Makes the deployment's keys and folders, as `tally init` does.
     fn new(setting: &Setting, start_s: u64, load_ends: Duration) -> Result<Self> {
-        let options = Options {
-            no_noise_jobs: true,
-            clock_plan: Some(CLOCK.into()),
-            checkpoint_every_bytes: setting.checkpoint_every_bytes,
-            ..Options::default()
-        };
+        let options = Options { no_noise_jobs: true, clock_plan: Some(CLOCK.into()), ..Options::default() };
         let topology = Topology::local(setting.shape, "127.0.0.1");
         let topology = if setting.has_own_keepers { topology.with_local_keepers() } else { topology };
         let deployment = init(&topology, FOLDER, options)?;
@@ -266,7 +238,7 @@ impl System for Cluster {
         let ask = |node: Node| Some((self.glance_at(&node)?, node));
         let mut nodes = self.nodes();
         nodes.retain(|node| node.role.is_replicated() && peers_of(node) == peers);
-        if nodes.iter().any(Node::writes_segments) {
+        if let Peers::Group(_) = peers {
             let busiest = nodes.into_iter().filter_map(ask).max_by_key(|(status, _)| status.uploads_lately);
             return busiest.map(|(_, node)| node.name);
         }
@@ -285,10 +257,6 @@ impl System for Cluster {
         let now_ms = platform::real_ms();
         let wait_ms = (0..5000).step_by(5).find(|wait_ms| slot_at(now_ms + wait_ms) != slot_at(now_ms));
         wait_ms.map(Duration::from_millis)
-    }
-
-    fn detects_rollbacks(&self) -> bool {
-        true
     }
 
     fn service(&self) -> Service {
@@ -323,7 +291,7 @@ impl System for Cluster {
 
     fn declare_lost(&self, lost: &[Server]) -> Result<()> {
         let lost: Vec<_> = lost.iter().map(|server| self.node_of(server)).collect();
-        self.runtime.block_on(machines::declare_lost(&self.deployment, &self.operator, &lost))
+        self.runtime.block_on(machines::declare_lost(&self.deployment, &lost))
     }
 
     fn replace(&self, server: &Server, is_endorsed: bool) -> Result<()> {

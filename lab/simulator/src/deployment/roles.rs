@@ -3,7 +3,7 @@
 use std::{env, fs, os::unix::net::UnixStream, sync::Arc, thread};
 
 use anyhow::Result;
-use deployment::{Core, MachineFolder, Role, read_toml};
+use deployment::{MachineFolder, Role, read_toml};
 use node::Launcher;
 use protocol::Hash;
 use tokio::runtime::Builder;
@@ -47,13 +47,10 @@ fn run_aggregator(machine: &MachineFolder, config: &tee_emulator::Config) -> Res
     let (build, chip) = (Hash::of(&binary), config.chip.clone());
     let chip = PretendingChip { chip, trust: trust.clone(), installed: build };
     let (host, trust) = (fs::read(&config.host)?, protocol::decode(&trust)?);
-    run_to_exit(Builder::new_current_thread(), async {
-        if config.host.ends_with(Core::Segments.host_file()) {
-            node::run(serde_json::from_slice(&host)?, trust, Arc::new(chip)).await
-        } else {
-            aggregator_host::run(serde_json::from_slice(&host)?, trust, chip.launch(build)?).await
-        }
-    })
+    run_to_exit(
+        Builder::new_current_thread(),
+        node::run(serde_json::from_slice(&host)?, trust, Arc::new(chip)),
+    )
 }
 
 /// It keeps a node's later builds in its machine's folder.

@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use anyhow::Result;
-use deployment::{Core, Shape};
+use deployment::Shape;
 use fleet::Workload;
 use rand::RngExt;
 
@@ -19,16 +19,14 @@ const STORM_LOAD_S: u32 = 14;
 /// The same in a long deployment, which has time for a sick minority, a slow restore and some shorter rounds.
 const LONG_LOAD_S: u32 = 400;
 
-/// The same if a deployment with tokens is upgraded. Its new group serves only from the day after tomorrow.
+/// The same if a deployment with tokens is upgraded. Its new build serves only from the day after tomorrow.
 const UPGRADE_LOAD_S: u32 = 96;
-
-/// A run with checkpoints this far apart writes none.
-pub const NO_CHECKPOINTS: u64 = 64 << 20;
 
 /// What one run deploys and plays.
 pub struct Setting {
     pub shape: Shape,
-    pub checkpoint_every_bytes: u64,
+    /// Whether a long run has a slow refill on its agenda.
+    pub refills_slowly: bool,
     pub workload: Workload,
     days: f64,
     pub upgrades: bool,
@@ -42,9 +40,8 @@ pub struct Setting {
 impl Setting {
     pub fn draw(scenario: Scenario, choices: Choices, random: &mut Random) -> Result<Self> {
         let (is_long, must_upgrade) = (scenario == Scenario::LongDeployment, scenario == Scenario::Upgrade);
-        let (is_storm, has_nodes) = (scenario == Scenario::Storm, choices.core == Core::Segments);
+        let is_storm = scenario == Scenario::Storm;
         let mut shape = Shape {
-            core: choices.core,
             groups: if must_upgrade { 1 } else { pick(random, &[1, 1, 2]) },
             replicas: pick(random, &[3, 3, 3, 5]),
             fronts: pick(random, &[1, 2]),
@@ -57,17 +54,14 @@ impl Setting {
             let (groups, replicas) = pick(random, &[(1, 3), (1, 3), (1, 3), (1, 3), (1, 5), (2, 3)]);
             shape = Shape { groups, replicas, tokens: false, relays: 0, ..shape };
         }
-        // From a checkpoint every few commands, so that whoever returns is sent one, to none in the whole run.
-        let checkpoint_every_bytes = pick(random, &[2 << 10, 16 << 10, NO_CHECKPOINTS]);
+        let refills_slowly = pick(random, &[true, true, false]);
         // From slots that outlast a restart, to runs that cross midnight. A long run sees keys erased and logs purged.
         let days = match scenario {
             Scenario::LongDeployment => pick(random, &[3.0, 4.0, 6.0]),
             Scenario::Storm => pick(random, &[0.08, 0.2, 0.4]),
             _ => pick(random, &[0.1, 0.25, 0.5, 1.25]),
         };
-        // A long run demands receipts of every group, so it drains none.
-        let upgrades =
-            !is_long && (shape.groups == 1 || has_nodes) && (random.random_ratio(1, 6) || must_upgrade);
+        let upgrades = !is_long && (random.random_ratio(1, 6) || must_upgrade);
         let (days, load_s) = match is_long {
             true => (days, LONG_LOAD_S),
             false if upgrades && shape.tokens => (3.75, UPGRADE_LOAD_S),
@@ -110,10 +104,9 @@ impl Setting {
             lie_age_s = random.random_range(1..20),
             publish = if upgrades { &upgrade } else { "" },
         ))?;
-        let has_own_keepers = has_nodes && random.random_ratio(1, 3);
-        let (rounds, calm) =
-            (mixes::of(scenario, choices.core), Duration::from_secs(if is_storm { 2 } else { 8 }));
-        Ok(Self { shape, checkpoint_every_bytes, workload, days, upgrades, has_own_keepers, rounds, calm })
+        let has_own_keepers = random.random_ratio(1, 3);
+        let (rounds, calm) = (mixes::of(scenario), Duration::from_secs(if is_storm { 2 } else { 8 }));
+        Ok(Self { shape, refills_slowly, workload, days, upgrades, has_own_keepers, rounds, calm })
     }
 
     /// For how long a receipt may go without a mark in the ledger: ten minutes of the protocol's time, and a second to log it.

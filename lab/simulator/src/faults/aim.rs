@@ -5,7 +5,6 @@
 
 use std::{thread::sleep, time::Duration};
 
-use deployment::Core;
 use rand::RngExt;
 
 use super::{Faults, Peers};
@@ -15,17 +14,6 @@ use crate::{
 };
 
 /// Parts of lines that are logged in the middle of something delicate.
-const RAFT_CUES: [&str; 7] = [
-    "leads its group",
-    "the leader on",
-    "joining generation",
-    "the voters are now",
-    "promised a new generation",
-    "starts from the log of",
-    "released",
-];
-
-/// The same for nodes.
 pub(super) const CUES: [&str; 13] = [
     // A segment opens, and so the last is about to be sealed. Or a store is being refilled.
     "names batches/",
@@ -44,15 +32,17 @@ pub(super) const CUES: [&str; 13] = [
     "this proposer now leads",
 ];
 
-/// Longer than a silent voter keeps its vote.
+/// A line that is logged in the middle of a node's start.
+pub(super) const CUE_OF_A_START: &str = "started node";
+
+/// Longer than a silent node is waited for.
 const WAIT_FOR_A_CUE: Duration = Duration::from_millis(3500);
 
 impl Faults<'_> {
     /// Waits for the moment of the next fault, and returns its target.
     pub(super) fn aim(&mut self, focus: Peers) -> usize {
         // The same is drawn whatever happens, so that a seed keeps its later faults when the code changes.
-        let cues = if self.core == Core::Raft { &RAFT_CUES[..] } else { &CUES };
-        let (cue, timing) = (pick(&mut self.random, cues), self.random.random_range(0..8));
+        let (cue, timing) = (pick(&mut self.random, &CUES), self.random.random_range(0..8));
         let pause = pick_ms(&mut self.random, &[0, 20, 100, 300, 600, 1000, 3500]);
         let aftermath = pick_ms(&mut self.random, &[1, 10, 50, 250]).mul_f64(self.random.random());
         let (choice, anyone) = (self.random.random_range(0..8), self.random.random::<u32>() as usize);
@@ -92,11 +82,6 @@ impl Faults<'_> {
         let at_work = self.await_cue(cues, limit)?;
         sleep(aftermath);
         names_it.then_some(at_work)
-    }
-
-    /// A line that is logged in the middle of an aggregator's start.
-    pub(super) fn cue_of_a_start(&self) -> &'static str {
-        if self.core == Core::Raft { "promised a new generation" } else { "started node" }
     }
 
     fn await_cue(&self, cues: &[&'static str], limit: Duration) -> Option<usize> {

@@ -1,7 +1,6 @@
 //! The kinds of fault, and what each does.
 
 use anyhow::Result;
-use deployment::Core;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 
 use super::{Disk, Faults, Peers, Record};
@@ -54,7 +53,7 @@ pub(super) enum Fault {
 const NO_DATA: [&str; 3] = ["label", "head", "draft"];
 
 /// Each kind with its weight, and with the share of runs in which it occurs.
-const KINDS: [(Fault, usize, f64); 21] = [
+const KINDS: [(Fault, usize, f64); 23] = [
     (Fault::Stop, 3, 0.7),
     (Fault::Restart, 3, 0.7),
     (Fault::Terminate, 1, 0.5),
@@ -76,17 +75,14 @@ const KINDS: [(Fault, usize, f64); 21] = [
     (Fault::LoseMajority, 2, 0.15),
     (Fault::Heal, 2, 1.0),
     (Fault::StartAll, 2, 1.0),
+    (Fault::Starve, 2, 0.5),
+    (Fault::StarveEverything, 2, 0.3),
 ];
-
-/// Kinds that only runs of nodes have.
-const KINDS_FOR_NODES: [(Fault, usize, f64); 2] =
-    [(Fault::Starve, 2, 0.5), (Fault::StarveEverything, 2, 0.3)];
 
 impl Fault {
     /// Some of the kinds, each repeated as often as its weight.
-    pub fn draw_kinds(core: Core, random: &mut Random) -> Vec<Self> {
-        let more = KINDS_FOR_NODES.into_iter().filter(|_| core == Core::Segments);
-        let drawn = KINDS.into_iter().chain(more).filter(|(_, _, share)| random.random_bool(*share));
+    pub fn draw_kinds(random: &mut Random) -> Vec<Self> {
+        let drawn = KINDS.into_iter().filter(|(_, _, share)| random.random_bool(*share));
         drawn.flat_map(|(kind, weight, _)| vec![kind; weight]).collect()
     }
 }
@@ -325,7 +321,7 @@ impl Faults<'_> {
         victims.iter().for_each(|peer| self.hosts[*peer].may_find_damage = true);
         victims.shuffle(random);
         victims.truncate(random.random_range(victims.len() / 2 + 1..=victims.len()));
-        let rolls_back = random.random() && self.system.detects_rollbacks();
+        let rolls_back: bool = random.random();
         let (fault, same_age) = (if rolls_back { Fault::OldDisk } else { Fault::EmptyDisk }, random.clone());
         victims.iter().for_each(|victim| self.replace_disk(fault, *victim, &mut same_age.clone()));
         self.note_a_lost_majority(&victims);

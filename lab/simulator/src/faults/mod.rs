@@ -28,7 +28,6 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use deployment::Core;
 use protocol::Slot;
 use rand::{
     SeedableRng,
@@ -71,11 +70,6 @@ pub trait System {
     /// How long it is until the next slot is due to close, if the system has slots.
     fn until_next_close(&self) -> Option<Duration> {
         None
-    }
-
-    /// Whether it promises anything once most of a group's disks are put back to old copies.
-    fn detects_rollbacks(&self) -> bool {
-        false
     }
 
     /// Asks clients to send nothing for the moment, or to go on. A system may ignore this.
@@ -190,7 +184,6 @@ pub struct Record {
 /// The faults of one run, and the servers that they strike.
 pub struct Faults<'a> {
     system: &'a dyn System,
-    core: Core,
     random: Random,
     /// The kinds that this run draws from. Leaving some out lets the others pile up.
     kinds: Vec<Fault>,
@@ -255,11 +248,10 @@ impl<'a> Faults<'a> {
         kernel().slowest_wake = pick_ms(&mut random, &[0, 2, 20]);
         kernel().cores = pick(&mut random, &[1, 1, 2]);
         let usual_sync = pick_ms(&mut random, &[2, 8, 40]);
-        let kinds = Fault::draw_kinds(choices.core, &mut random);
+        let kinds = Fault::draw_kinds(&mut random);
         let (hosts, records, slowest_recovery) = (Vec::new(), Vec::new(), Duration::ZERO);
         let mut faults = Self {
             system,
-            core: choices.core,
             random,
             kinds,
             only_round: choices.round,
@@ -364,7 +356,7 @@ impl<'a> Faults<'a> {
             kernel.resume(host.machine);
             let machine = &mut kernel.machines[host.machine];
             (machine.slowest_sync, machine.disk_health) = (self.usual_sync, DiskHealth::Good);
-            (machine.crash_countdown, machine.slow_reads, machine.starved_for) = (None, None, None);
+            (machine.crash_countdown, machine.starved_for) = (None, None);
         }
         Ok(())
     }
@@ -432,8 +424,8 @@ impl<'a> Faults<'a> {
             _ if host.is_retired => 0,
             Peers::Group(_) => 6,
             Peers::Ledger => 4,
-            Peers::Witnesses | Peers::Keepers if self.core == Core::Segments => 2,
-            Peers::Witnesses | Peers::Keepers | Peers::Others => 1,
+            Peers::Witnesses | Peers::Keepers => 2,
+            Peers::Others => 1,
         };
         self.hosts.choose_weighted(&mut self.random, weight).expect("some server is running").server.peers
     }

@@ -4,7 +4,6 @@ use std::{thread::sleep, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use deployment::Core;
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -128,12 +127,7 @@ impl Faults<'_> {
     /// Plays one round, in which no fault begins after `deadline`. Then it repairs everything and awaits the recovery.
     pub fn play_round(&mut self, deadline: Duration) -> Result<()> {
         let (focus, random) = (self.choose_focus(), &mut Random::from_rng(&mut self.random));
-        let is_random = self.core == Core::Raft && random.random_ratio(2, 3);
-        let round = if is_random { Round::Random } else { pick(random, self.system.rounds()) };
-        let round = self
-            .only_round
-            .filter(|only| self.core == Core::Segments || self.has_time_for(*only))
-            .unwrap_or(round);
+        let round = self.only_round.unwrap_or(pick(random, self.system.rounds()));
         let is_aimed = self.only_round.is_some_and(|only| only != Round::Random) && !self.aims_at_any_peers;
         let focus = if is_aimed { Peers::Group(0) } else { focus };
         self.play(round, focus, deadline, random)
@@ -161,7 +155,7 @@ impl Faults<'_> {
     fn play(&mut self, round: Round, focus: Peers, deadline: Duration, random: &mut Random) -> Result<()> {
         eprintln!("ROUND {round:?}, aimed at {focus:?}");
         self.played.push(round);
-        if self.core == Core::Segments && self.play_on_nodes(round, focus, deadline, random)? {
+        if self.play_on_nodes(round, focus, deadline, random)? {
             return self.end_round().map(drop);
         }
         let mut replicas = self.among(focus);
@@ -185,9 +179,7 @@ impl Faults<'_> {
             (Round::ReplacedMachine, 3.., _) => self.replace_a_minority(&replicas, random)?,
             (Round::UnendorsedChip, 3.., _) => self.keep_a_chip_unendorsed(&replicas, random)?,
             (Round::LongChain, 3.., _) => self.play_a_long_chain(&replicas, deadline, random)?,
-            (Round::AbandonedDisk, 3.., _)
-                if !has_lost_a_majority && !self.keepers_forget && self.system.detects_rollbacks() =>
-            {
+            (Round::AbandonedDisk, 3.., _) if !has_lost_a_majority && !self.keepers_forget => {
                 self.bring_back_an_abandoned_disk(&replicas, deadline, random)?
             }
             (Round::LostMajority, 3.., _) => {
@@ -291,7 +283,7 @@ impl Faults<'_> {
 
     fn interrupt_a_cold_start(&mut self, replicas: &[usize], random: &mut Random) -> Result<()> {
         self.restart(replicas, Stop::Kill)?;
-        wait_for_line(self.cue_of_a_start(), Duration::from_secs(2));
+        wait_for_line(super::aim::CUE_OF_A_START, Duration::from_secs(2));
         sleep(pick_ms(random, &[0, 2, 10, 40]).mul_f64(random.random()));
         self.restart(&replicas[..1], Stop::PowerCut)?;
         let took = self.end_round()?;

@@ -3,7 +3,6 @@
 use std::{thread::sleep, time::Duration};
 
 use anyhow::{Result, ensure};
-use deployment::Core;
 
 use super::{ASK_EVERY, Faults, sickness::GOES_ON_WITHIN};
 use crate::kernel::kernel;
@@ -53,8 +52,9 @@ impl Faults<'_> {
 
     /// A loss is logged only on every node's word. So that must happen before a round demands releases without one of them.
     pub fn demand_that_losses_are_logged(&self) -> Result<()> {
-        let has_losses = self.core == Core::Segments && self.has_lost_stores();
-        let Some((present, _)) = self.system.next_release().filter(|_| has_losses) else { return Ok(()) };
+        let Some((present, _)) = self.system.next_release().filter(|_| self.has_lost_stores()) else {
+            return Ok(());
+        };
         let deadline = kernel().now + GOES_ON_WITHIN;
         // A phone's clock may already be in the next slot.
         while !self.system.has_released(present.plus(2)) {

@@ -3,12 +3,11 @@
 use std::{thread::sleep, time::Duration};
 
 use anyhow::{Result, ensure};
-use deployment::Core;
 use rand::{RngExt, seq::SliceRandom};
 
 use super::{Faults, Host, Service};
 use crate::{
-    kernel::{DiskHealth, Random, SlowReads, Stop, kernel, wait_for_line},
+    kernel::{DiskHealth, Random, Stop, kernel, wait_for_line},
     pick, pick_ms,
 };
 
@@ -26,9 +25,6 @@ const MOST_COLD_STARTS: usize = 3;
 
 /// A replica logs this when a cold start has made it the first leader of a generation.
 const COLD_START: &str = "starts from the log";
-
-/// The paths of a replica's snapshots hold this. A restore reads every file there but the manifest.
-const SNAPSHOT_FILES: &str = "/checkpoint/";
 
 /// A node is refilled with some hundreds of syncs, which take about as long as this many of the slowest.
 const SLOW_SYNCS_IN_A_REFILL: u32 = 100;
@@ -85,8 +81,8 @@ impl Faults<'_> {
         Ok(())
     }
 
-    /// A replica returns with an empty disk, and takes long over each snapshot. It must catch up although writes go on, and the
-    /// group must serve meanwhile, even if another replica restarts.
+    /// A replica returns with an empty disk, and is refilled slowly. It must catch up although writes go on, and the
+    /// group must serve meanwhile.
     pub(super) fn restore_slowly(&mut self, replicas: &[usize], random: &mut Random) -> Result<()> {
         let victim = self.spare_disk(replicas[0], random);
         // A restore that is repeated for ever ends with the load.
@@ -96,24 +92,13 @@ impl Faults<'_> {
         // With `--round`, this is played even when none fits.
         let restore = pick(random, &restores[..fitting.max(1)]);
         let Host { server, machine, .. } = &self.hosts[victim];
-        eprintln!("FAULT {} will take {restore:?} to restore a snapshot", server.name);
+        eprintln!("FAULT {} will take {restore:?} to be refilled", server.name);
         let machine = *machine;
-        match self.core {
-            Core::Raft => {
-                kernel().machines[machine].slow_reads = Some(SlowReads::new(SNAPSHOT_FILES, restore))
-            }
-            Core::Segments => kernel().machines[machine].slowest_sync = restore / SLOW_SYNCS_IN_A_REFILL,
-        }
+        kernel().machines[machine].slowest_sync = restore / SLOW_SYNCS_IN_A_REFILL;
         self.replace_disk(super::Fault::EmptyDisk, victim, random);
         self.start_server(victim)?;
         let deadline = kernel().now + limit(restore);
         self.demand_service("a replica began to restore slowly")?;
-        let is_restoring = kernel().machines[machine].slow_reads.as_ref().is_some_and(SlowReads::has_struck);
-        if is_restoring && restore > STEADY_S * Duration::from_secs(2) && random.random() {
-            let others: Vec<_> = replicas.iter().copied().filter(|replica| *replica != victim).collect();
-            self.restart(&others[..1], pick(random, &[Stop::Kill, Stop::PowerCut]))?;
-            self.demand_service("a replica restarted beside one that is restoring")?;
-        }
         self.system.begin_recovery();
         while let Some(complaint) = self.system.complaint() {
             ensure!(kernel().now < deadline, "restores of {restore:?} never end: {complaint}");
@@ -156,7 +141,7 @@ impl Faults<'_> {
         }
         self.supervise()?;
         if is_in_the_cold_start {
-            wait_for_line(self.cue_of_a_start(), Duration::from_millis(500));
+            wait_for_line(super::aim::CUE_OF_A_START, Duration::from_millis(500));
             sleep(pick_ms(random, &[0, 2, 10, 40]).mul_f64(random.random()));
             sick.iter().for_each(|replica| self.make_sick(*replica, sickness));
         }
@@ -200,7 +185,7 @@ impl Faults<'_> {
     /// Waits until every group has given receipts steadily, and a release has come if the system makes any.
     pub(super) fn demand_service(&self, event: &str) -> Result<()> {
         // Too little load is left to show that a minute has passed without service.
-        if self.core == Core::Segments && self.system.load_left() < GOES_ON_WITHIN {
+        if self.system.load_left() < GOES_ON_WITHIN {
             return self.demand_receipts(event);
         }
         let (deadline, mut steady_s, first) = (kernel().now + GOES_ON_WITHIN, 0, self.system.service());

@@ -25,26 +25,6 @@ const FASTEST_SYNC: Duration = Duration::from_micros(100);
 const TRY_A_LOCK_EVERY: Duration = Duration::from_millis(10);
 const HUNG_SYNC_RETRIES_EVERY: Duration = Duration::from_millis(250);
 
-/// Makes the files of a folder slow to read, as if they held gigabytes.
-pub struct SlowReads {
-    in_paths_with: &'static str,
-    all_take: Duration,
-    /// Fixed when the first is read, by how many there are then.
-    each_takes: Option<Duration>,
-}
-
-impl SlowReads {
-    /// For the files whose paths hold that text. To read all but one of a folder's files takes `all_take`.
-    pub fn new(in_paths_with: &'static str, all_take: Duration) -> Self {
-        Self { in_paths_with, all_take, each_takes: None }
-    }
-
-    /// Whether any read has been slowed.
-    pub fn has_struck(&self) -> bool {
-        self.each_takes.is_some()
-    }
-}
-
 pub(super) struct OpenFile {
     inode: InodeId,
     position: usize,
@@ -78,10 +58,6 @@ pub(super) fn crash_point() {
 }
 
 pub(super) fn open(from: i32, path: &str, flags: i32, mode: u32) -> Outcome {
-    if flags & libc::O_ACCMODE == libc::O_RDONLY {
-        let delay = kernel().delay_of_reading(from, path);
-        delay.into_iter().for_each(threads::sleep);
-    }
     kernel().open(from, path, flags, mode)
 }
 
@@ -177,17 +153,6 @@ impl Kernel {
             Object::File(file) => Ok(file),
             _ => Err(libc::EINVAL),
         }
-    }
-
-    fn delay_of_reading(&mut self, from: i32, path: &str) -> Option<Duration> {
-        let machine = self.current_machine();
-        self.machines[machine].slow_reads.as_ref().filter(|slow| path.contains(slow.in_paths_with))?;
-        let place = self.place(from, path).ok()?;
-        // A file that has just been written is in the cache, and is opened only to be synced.
-        self.inodes.file(place.inode?).ok().filter(|file| file.is_synced())?;
-        let files = self.inodes.folder(place.folder).ok()?.entries.len() as u32;
-        let slow = self.machines[machine].slow_reads.as_mut()?;
-        Some(*slow.each_takes.get_or_insert(slow.all_take / (files - 1).max(1)))
     }
 
     fn open(&mut self, from: i32, path: &str, flags: i32, mode: u32) -> Outcome {

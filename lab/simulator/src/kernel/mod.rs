@@ -41,7 +41,6 @@ use rand::{RngExt, SeedableRng};
 
 pub use self::{
     disk::{DiskHealth, Image},
-    files::SlowReads,
     processes::{Ending, Stop, wait_for_any_line, wait_for_line},
     trap::{exit, print},
 };
@@ -100,8 +99,6 @@ pub struct Machine {
     pub slowest_sync: Duration,
     /// If set, its threads often wait for a core, for up to this long.
     pub starved_for: Option<Duration>,
-    /// If set, reading some of its files is slow.
-    pub slow_reads: Option<SlowReads>,
     /// Whether its disk works.
     pub disk_health: DiskHealth,
     /// If set, the machine stops in this way just before it makes that many more changes to its disk.

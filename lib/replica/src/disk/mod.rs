@@ -11,9 +11,6 @@
 
 pub(crate) mod checkpoint;
 pub(crate) mod folder;
-#[cfg(fuzzing)]
-#[path = "../../../../fuzz/inside/replica.rs"]
-pub mod fuzzing;
 pub(crate) mod pulse;
 pub(crate) mod seal;
 mod segment;

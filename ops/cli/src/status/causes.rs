@@ -1,6 +1,6 @@
 //! From the nodes' answers to what is wrong with the deployment. No I/O.
 //!
-//! One fault has many symptoms: a full disk stops a replica, so its group has no leader, so fronts cannot reach the group,
+//! One fault has many symptoms: a full disk stops the nodes, so fronts cannot reach their group,
 //! so no upload is saved. The checks run from causes to symptoms, so the first sentence names what must be mended.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,14 +47,13 @@ impl<'a> Findings<'a> {
             Vec::from_iter(self.full_disks()),
             Vec::from_iter(self.hung_disks()),
             self.mixed_builds(),
-            self.no_leaders(),
+            Vec::from_iter(self.no_leader()),
             Vec::from_iter(self.too_few_ledger_stores()),
             Vec::from_iter(self.too_few(Role::Keeper)),
             Vec::from_iter(self.too_few(Role::Witness)),
             Vec::from_iter(self.no_writer()),
             Vec::from_iter(self.too_few_stock_witnesses()),
             Vec::from_iter(self.ledger_stalled()),
-            self.groups_without_witnesses(),
             self.roles_down(),
             self.reported_by(&[Role::Issuer, Role::Front]),
             self.fronts_cut_off(),
@@ -132,31 +131,20 @@ impl<'a> Findings<'a> {
         self.groups().into_iter().filter_map(describe).collect()
     }
 
-    fn no_leaders(&self) -> Vec<String> {
-        let describe = |group: Option<GroupId>| {
-            let role = if group.is_some() { Role::Aggregator } else { Role::Ledger };
-            let why = match self.down(|node| (node.role, node.group) == (role, group)) {
-                Some(names) => format!("there is no answer from {names}"),
-                None => "its replicas all answer, so they are starting or cannot reach each other".to_owned(),
-            };
-            let what = group.map_or("the ledger has no leader, so nothing is released".to_owned(), |group| {
-                format!("group {group} has no leader, so it takes no uploads")
-            });
-            see("TallyNoLeader", format!("{what}: {why}"))
-        };
-        let replicated = self.groups().into_iter().filter(|group| !self.is_shard(*group));
-        let replicated = [None].into_iter().chain(replicated.map(Some));
+    fn no_leader(&self) -> Option<String> {
         // One that refuses our token may be the leader.
-        let is_hidden = |group| {
-            self.all().any(|(node, it)| node.role.is_replicated() && node.group == group && refuses_token(it))
+        let is_hidden = self.all().any(|(node, it)| node.role == Role::Ledger && refuses_token(it));
+        let why = match self.down(|node| node.role == Role::Ledger) {
+            Some(names) => format!("there is no answer from {names}"),
+            None => "its replicas all answer, so they are starting or cannot reach each other".to_owned(),
         };
-        replicated.filter(|group| self.leader(*group).is_none() && !is_hidden(*group)).map(describe).collect()
+        (self.leader(None).is_none() && !is_hidden)
+            .then(|| see("TallyNoLeader", format!("the ledger has no leader, so nothing is released: {why}")))
     }
 
     fn no_writer(&self) -> Option<String> {
-        let shards =
-            self.groups().into_iter().filter(|it| self.is_shard(*it) && self.leader(Some(*it)).is_none());
-        let why = self.all().filter(|(node, _)| node.writes_segments()).map(|(node, answer)| {
+        let shards = self.groups().into_iter().filter(|it| self.leader(Some(*it)).is_none());
+        let why = self.all().filter(|(node, _)| node.role == Role::Aggregator).map(|(node, answer)| {
             match answer.as_ref().ok().and_then(NodeStatus::waiting_for) {
                 Some(what) => format!("{} waits for {what}", node.name),
                 None => format!("{} does not answer", node.name),
@@ -207,21 +195,6 @@ impl<'a> Findings<'a> {
         Some(see("TallyTimeStopped", format!("the ledger can publish nothing: {why}")))
     }
 
-    /// The witnesses may all be well, and only out of a group's reach.
-    fn groups_without_witnesses(&self) -> Vec<String> {
-        let describe = |group: GroupId| {
-            let what = self
-                .leader(Some(group))?
-                .waiting_for()
-                .filter(|it| it.contains(", to keep its watermark"))?;
-            Some(see(
-                "TallyTooFewWitnesses",
-                format!("group {group} gives no receipts, and waits for {what}"),
-            ))
-        };
-        self.groups().into_iter().filter_map(describe).collect()
-    }
-
     fn roles_down(&self) -> Vec<String> {
         let roles = [
             (Role::Front, "TallyNoFront", "no front is up, so no upload can be saved"),
@@ -262,7 +235,7 @@ impl<'a> Findings<'a> {
             let names = list(self.fronts().filter(|(_, front)| misses(front)).map(|(name, _)| name))?;
             let target = group.map_or("the ledger".to_owned(), |group| format!("group {group}"));
             self.leader(group)?;
-            let state = if group.is_some_and(|it| self.is_shard(it)) { "is serving" } else { "has a leader" };
+            let state = if group.is_some() { "is serving" } else { "has a leader" };
             Some(see("TallyFrontCutOff", format!("{names} cannot reach {target}, although it {state}")))
         };
         [None].into_iter().chain(self.groups().into_iter().map(Some)).filter_map(describe).collect()
@@ -276,9 +249,8 @@ impl<'a> Findings<'a> {
         let describe = |group: GroupId| {
             let now = ledgers().filter_map(|status| status.witnessed_time).max()?;
             let behind = now.saturating_sub(self.leader(Some(group))?.witnessed_time?);
-            let state = if self.is_shard(group) { "is serving" } else { "has a leader" };
             let what = format!(
-                "group {group} {state}, but it cannot reach the ledger, and is {} minutes behind",
+                "group {group} is serving, but it cannot reach the ledger, and is {} minutes behind",
                 behind / 60
             );
             (behind > BEHIND_SECONDS.max(2 * tolerance)).then(|| see("TallyGroupBehind", what))
@@ -328,7 +300,7 @@ impl<'a> Findings<'a> {
                 "a group has not closed its slots; after an outage it first gives phones an hour to retry"
                     .to_owned()
             }
-            Why::NotDrafted => "its coordinator has not logged it, and its leader's log says why".to_owned(),
+            Why::NotDrafted => "its coordinator has not logged it, and its nodes' logs say why".to_owned(),
             _ => "its numbers have not reached the ledger".to_owned(),
         };
         Some(see("TallyReleaseOverdue", format!("{} release(s) are overdue: {why}", overdue.len())))
@@ -364,19 +336,14 @@ impl<'a> Findings<'a> {
         self.nodes.iter().filter_map(|node| node.group).collect()
     }
 
-    fn is_shard(&self, group: GroupId) -> bool {
-        self.nodes.iter().any(|node| node.group == Some(group) && node.writes_segments())
-    }
-
     /// Of `group`, or with `None` of the ledger. For a shard it is the serving node that has read furthest.
     fn leader(&self, group: Option<GroupId>) -> Option<&'a NodeStatus> {
-        if group.is_some_and(|group| self.is_shard(group)) {
-            let writers = self.up(Role::Aggregator).filter(|(node, _)| node.writes_segments());
+        if group.is_some() {
+            let writers = self.up(Role::Aggregator);
             let serving = writers.map(|(_, status)| status).filter(|status| status.takes_uploads());
             return serving.max_by_key(|status| status.witnessed_time);
         }
-        let replicas = self.all().filter(|(node, _)| node.group == group);
-        replicas.filter_map(|(_, answer)| answer.as_ref().ok()).find(|status| status.is_leader())
+        self.up(Role::Ledger).map(|(_, status)| status).find(|status| status.is_leader())
     }
 }
 

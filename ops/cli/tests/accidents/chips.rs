@@ -7,23 +7,22 @@ use crate::{
     tap::Link,
 };
 
+/// Hashing chooses who drafts a release, so the new node is the first choice for about five of these.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leader_whose_chip_is_not_logged_leaves_its_releases_to_another() {
+async fn a_node_whose_chip_is_not_logged_leaves_its_releases_to_another() {
     let stage = Stage::start().await;
     let [.., new] = stage.aggregators().await;
     new.kill();
     stage.block(&stage.all(Role::Ledger), Some(new.node().address(Service::Main)));
     replace_machine(stage.cluster.deployment(), &new.node().machine).unwrap();
-    loop {
-        stage.recover().await;
-        match stage.aggregators().await {
-            [leader, ..] if leader.node() == new.node() => break,
-            [leader, ..] => leader.stop(),
-        };
-    }
+    stage.recover().await;
     stage.save_some().await;
-    stage.go_to(3).await;
+    stage.go_to(18).await;
     stage.assert_whole(1).await;
+    for hour in 2..=16 {
+        assert_eq!(stage.counted(stage.hourly, hours(hour, 1)).await, [].into());
+    }
+    stage.tally("audit").unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -40,6 +39,7 @@ async fn replicas_restart_without_the_ledger_after_their_first_endorsements_have
     for replica in &all {
         eventually("a renewal", async || std::fs::metadata(replica.data_folder().join("endorsements"))).await;
     }
+    stage.settle().await;
     stage.tap.set(Link::Cut);
     for replica in all {
         stage.recover().await;

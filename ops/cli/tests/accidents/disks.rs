@@ -2,27 +2,23 @@
 
 use std::{
     fs,
-    os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::Command,
-    time::Duration,
 };
 
 use anyhow::{Context, ensure};
-use deployment::{Process, Role, Service};
+use deployment::{Process, Role};
 use ledger_client::Visibility;
 use phone::Verdict;
-use protocol::{
-    Entry, Hash, Key, ReleaseEntry, decode, encode,
-    service::{KEYS_PATH, KeyRequest},
+use protocol::{Entry, ReleaseEntry, decode, service::KeyRequest};
+
+use crate::{
+    keys::{ask_for_a_key, keyring_of},
+    stage::{Stage, cut_power, eventually, hours, job, slot},
 };
-use transport::{Client, Method, Party};
 
-use crate::stage::{Stage, cut_power, eventually, hours, job, slot};
-
-/// No test here gets as far as a checkpoint, so log segments are small and are numbered in order.
-const NO_CHECKPOINT: u64 = 1 << 20;
-const FRAME_BLOCK: usize = 4096;
+/// Each record in a store begins on such a boundary.
+const BLOCK: usize = 4096;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f10_a_ledger_restored_from_a_backup_signs_nothing_until_its_newest_disks_are_back() {
@@ -126,31 +122,22 @@ async fn f10_a_restored_ledger_is_refilled_and_a_release_that_no_front_kept_come
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f11_an_aggregator_whose_disk_fills_stops_and_holds_all_that_it_acknowledged() {
-    let stage = Stage::with_checkpoints_every(NO_CHECKPOINT).await;
+async fn f11_a_node_whose_disk_fills_gives_no_receipt_and_holds_all_that_it_acknowledged() {
+    let stage = Stage::start().await;
     let [a, b, c] = stage.aggregators().await;
     // From here every receipt needs B's word.
     c.kill();
     stage.save_some().await;
-    let full = segment(b, newest_segment(b) + 2);
-    symlink("/dev/full", &full).unwrap();
-    let mut upload = stage.seal().await;
-    let ending = eventually("a full disk", async || {
-        while stage.send(&upload).await.is_some() {
-            upload = stage.seal().await;
-            assert!(upload.serial < 10_000, "receipts go on");
-        }
-        b.check_alive().err().context("it still runs")
-    })
-    .await;
-    assert!(ending.to_string().contains("No space left on device"), "{ending}");
+    stage.configure(b, "/reserve_bytes", u64::MAX);
+    b.restart().unwrap();
+    stage.until_status_fails_with("disk is full").await;
+    let upload = stage.seal().await;
     assert_eq!(stage.send(&upload).await, None);
 
     // With A's disk gone and C's far behind, what was acknowledged can come only from B's.
-    a.kill();
+    cut_power([a, b]);
     fs::remove_dir_all(a.data_folder()).unwrap();
-    fs::remove_file(&full).unwrap();
-    fs::write(&full, []).unwrap();
+    stage.configure(b, "/reserve_bytes", 0);
     stage.recover().await;
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
     stage.go_to(3).await;
@@ -158,41 +145,35 @@ async fn f11_an_aggregator_whose_disk_fills_stops_and_holds_all_that_it_acknowle
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f11_an_aggregator_with_a_flipped_bit_rebuilds_from_its_peers() {
+async fn f11_a_node_with_a_flipped_bit_in_every_file_rebuilds_from_its_peers() {
     let stage = Stage::start().await;
-    type IsHit = fn(&str) -> bool;
-    let is_number: IsHit = |name| name.parse::<u64>().is_ok();
-    let damage: [(&str, IsHit); 3] =
-        [("log", is_number), ("log", |name| name == "head"), ("checkpoint", |name| name != "manifest")];
-    // Each replica in turn, so that in the end every copy is a rebuilt one.
-    for (victim, (folder, is_hit)) in stage.all(Role::Aggregator).into_iter().zip(damage) {
-        let sealed = victim.data_folder().join("sealed");
+    // Each node in turn, so that in the end every copy is a rebuilt one.
+    for victim in stage.all(Role::Aggregator) {
         stage.save_some().await;
-        let has_checkpoint = async || fs::metadata(sealed.join("checkpoint/manifest"));
-        eventually("a checkpoint", has_checkpoint).await;
         cut_power(stage.all(Role::Aggregator));
-        for name in names(&sealed.join(folder)).iter().filter(|name| is_hit(name)) {
-            edit(&sealed.join(folder).join(name), |bytes| {
-                bytes.iter_mut().skip(30).take(1).for_each(|b| *b ^= 1)
-            });
+        let small = ["log", "configuration"].map(|name| victim.data_folder().join(name));
+        for file in small.into_iter().chain([keyring_of(victim)]).chain(batch_files(victim)) {
+            edit(&file, |bytes| bytes.iter_mut().skip(150).step_by(BLOCK).for_each(|byte| *byte ^= 1));
         }
         stage.recover().await;
-        assert!(has_set_its_data_aside(victim), "{}", victim.log_tail());
+        assert!(has_set_data_aside(victim), "{}", victim.log_tail());
     }
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f11_an_aggregator_whose_last_write_is_torn_keeps_the_rest_of_its_log() {
-    let stage = Stage::with_checkpoints_every(NO_CHECKPOINT).await;
+async fn f11_a_node_whose_last_writes_are_torn_keeps_the_rest_of_its_store() {
+    let stage = Stage::start().await;
     for victim in stage.all(Role::Aggregator) {
         stage.save_some().await;
         cut_power(stage.all(Role::Aggregator));
-        let newest = segment(victim, newest_segment(victim));
-        edit(&newest, |bytes| bytes.truncate(bytes.len().saturating_sub(FRAME_BLOCK - 30)));
+        for file in batch_files(victim).chain([victim.data_folder().join("log")]) {
+            let last = |bytes: &[u8]| bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+            edit(&file, |bytes| bytes.truncate(last(bytes).saturating_sub(30)));
+        }
         stage.recover().await;
-        assert!(!has_set_its_data_aside(victim), "{}", victim.log_tail());
+        assert!(!has_set_data_aside(victim), "{}", victim.log_tail());
     }
     stage.go_to(3).await;
     stage.assert_whole(1).await;
@@ -200,18 +181,16 @@ async fn f11_an_aggregator_whose_last_write_is_torn_keeps_the_rest_of_its_log() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f12_disks_restored_to_before_a_close_lose_the_open_slots_and_count_the_later_ones() {
-    lose_disks_in_hour_3(async |stage| {
-        // The witnesses forget their watermarks, so only the ledger's closes can show the rollback.
-        cut_power(stage.all(Role::Aggregator));
-        crate::rollbacks::forget_watermarks(&stage.all(Role::Witness));
-        restore(stage, Role::Aggregator, "hour 1");
+    lose_disks_in_hour_3(Stage::start().await, async |stage| {
+        // The keepers forget their votes, so only the ledger can show the rollback.
+        crate::rollbacks::restore_while_keepers_forget(stage, "hour 1").await;
     })
     .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f12_disks_that_are_all_wiped_lose_the_open_slots_and_count_the_later_ones() {
-    lose_disks_in_hour_3(async |stage| {
+    lose_disks_in_hour_3(Stage::start().await, async |stage| {
         let old_key = stage.seal().await.header.key;
         cut_power(stage.all(Role::Aggregator));
         stage
@@ -230,46 +209,51 @@ async fn f12_disks_that_are_all_wiped_lose_the_open_slots_and_count_the_later_on
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f12_two_voters_that_are_wiped_lose_the_open_slots_though_one_disk_is_left() {
-    lose_disks_in_hour_3(async |stage| {
-        stage.recover().await;
-        let [a, b, c] = stage.aggregators().await;
-        cut_power([a, b, c]);
-        for wiped in [b, c] {
-            fs::remove_dir_all(wiped.data_folder()).unwrap();
-            wiped.start().unwrap();
-        }
-        for wiped in [b, c] {
-            stage.until_waiting_for(vec![wiped], &format!("for {} to answer", a.node().machine)).await;
-        }
-        stage.recover().await;
+async fn f12_two_wiped_disks_lose_nothing_that_the_third_has() {
+    let stage = Stage::start().await;
+    let [a, b, c] = stage.aggregators().await;
+    stage.save_some().await;
+    // It is refilled before it is ready.
+    a.kill();
+    stage.recover().await;
+    cut_power([a, b, c]);
+    for wiped in [b, c] {
+        fs::remove_dir_all(wiped.data_folder()).unwrap();
+        wiped.start().unwrap();
+    }
+    stage.go_to(3).await;
+    eventually("the release to wait for the third disk", async || {
+        let problems = stage.cluster.status(b).await?.problems;
+        ensure!(problems.iter().any(|it| it.contains("cannot count")), "it says {problems:?}");
+        Ok(())
     })
     .await;
+    stage.recover().await;
+    stage.assert_whole(1).await;
+    stage.look_again(3).await;
+    stage.save_some().await;
+    stage.go_to(5).await;
+    stage.assert_whole(3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f8_two_wiped_disks_lose_nothing_if_one_machine_had_been_dropped_and_is_still_away() {
     let stage = Stage::start().await;
-    let [a, b, c] = stage.aggregators().await;
+    let [_, b, c] = stage.aggregators().await;
     c.kill();
-    stage.until_two_vote([a, b]).await;
+    stage.until_segments_name(2).await;
     // From here every receipt needs A's word, so its disk is known to hold them all.
     stage.save_some().await;
     b.kill();
     [b, c].iter().for_each(|wiped| fs::remove_dir_all(wiped.data_folder()).unwrap());
     b.start().unwrap();
-    // A's disk could be an old copy, from before C was taken in again. Only the operator can say that C's will not show it.
-    stage.until_waiting_for(vec![b], &format!("for {} to answer", c.node().machine)).await;
-    let line = format!("machine lost {}", c.node().machine);
-    eventually(&line, async || stage.tally(&line)).await;
     stage.save_some().await;
     stage.recover().await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
 
-async fn lose_disks_in_hour_3(accident: impl AsyncFnOnce(&Stage)) {
-    let stage = Stage::start().await;
+pub async fn lose_disks_in_hour_3(stage: Stage, accident: impl AsyncFnOnce(&Stage)) {
     let long = stage.publish(&job(2, 4, 2)).await;
     stage.save_some().await;
     back_up(&stage, Role::Aggregator, "hour 1").await;
@@ -281,12 +265,6 @@ async fn lose_disks_in_hour_3(accident: impl AsyncFnOnce(&Stage)) {
     let released = stage.release(stage.hourly, hours(1, 1)).await;
 
     accident(&stage).await;
-    let is_logged = async || {
-        let log = stage.log().await?;
-        ensure!(log.keys().any(|key| log.closing(&key.public, slot(3)) == Some(protocol::Closing::Lost)));
-        Ok(())
-    };
-    eventually("the loss to be logged", is_logged).await;
     for hour in 4..=5 {
         stage.go_to(hour).await;
         stage.save_some().await;
@@ -304,34 +282,30 @@ async fn lose_disks_in_hour_3(accident: impl AsyncFnOnce(&Stage)) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replica_whose_keyring_is_older_than_its_log_gets_the_missing_upload_key_from_a_peer() {
+async fn a_node_whose_keyring_is_older_than_its_log_gets_the_missing_upload_key_from_a_peer() {
     let stage = Stage::start().await;
     stage.save_some().await;
-    // The last machine wins a cold start among equal logs.
-    // A leader does not ask its peers for the time, which would bring their keys too.
     let victim = stage.all(Role::Aggregator)[2];
-    let keyring = victim.data_folder().join("keyring");
+    let keyring = keyring_of(victim);
     let older = fs::read(&keyring).unwrap();
-    let client =
-        Client::holding(stage.cluster.deployment().operator_token().unwrap().shown_to(Party::Aggregator));
-    let request = encode(&KeyRequest { slots: hours(5, 1), readers: [Hash([7; 32])].into() });
-    let ask_for_the_key = async || {
-        let address = victim.node().address(Service::Main);
-        let call =
-            client.call(Method::POST, &address, KEYS_PATH, request.clone().into(), Duration::from_secs(5));
-        anyhow::Ok(decode::<Key>(&call.await?.ok()?.body)?.terms)
-    };
-    let terms = eventually("a new key", ask_for_the_key).await;
+    let late = stage.publish(&job(48, 1, 1)).await;
+    stage.go_to(24).await;
+    stage.go_to(48).await;
+    let public = stage.save_some().await[0].header.key;
+    let key = eventually("the log", async || stage.log().await).await.key(&public).unwrap().0.clone();
+    let request = KeyRequest { slots: key.slots, readers: key.readers.clone() };
+    let ask_for_the_key = async || ask_for_a_key(&stage, victim, &request).await;
+    stage.recover().await;
 
-    // With every machine down, the key cannot come with an entry from a leader.
     cut_power(stage.all(Role::Aggregator));
     assert_ne!(fs::read(&keyring).unwrap(), older);
     fs::write(&keyring, older).unwrap();
     stage.recover().await;
-    assert_eq!(eventually("the same key", ask_for_the_key).await, terms);
+    assert_eq!(eventually("the same key", ask_for_the_key).await.public, public);
     stage.save_some().await;
-    stage.go_to(4).await;
+    stage.go_to(50).await;
     stage.assert_whole(1).await;
+    assert_eq!(stage.counted(late, hours(48, 1)).await, stage.acknowledged(hours(48, 1)));
 }
 
 /// Stops every node of `role` for as long as it takes to copy its disk.
@@ -362,30 +336,19 @@ pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
 }
 
-fn names(folder: &Path) -> Vec<String> {
-    fs::read_dir(folder).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap()).collect()
-}
-
-fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+pub fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(file).unwrap();
     change(&mut bytes);
     fs::write(file, bytes).unwrap();
 }
 
-fn segment(process: &Process, number: u64) -> PathBuf {
-    process.data_folder().join(format!("sealed/log/{number}"))
+fn batch_files(node: &Process) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(node.data_folder().join("store/batches")).unwrap().map(|file| file.unwrap().path())
 }
 
-fn newest_segment(process: &Process) -> u64 {
-    names(&process.data_folder().join("sealed/log"))
-        .iter()
-        .filter_map(|name| name.parse().ok())
-        .max()
-        .unwrap()
-}
-
-fn has_set_its_data_aside(process: &Process) -> bool {
-    names(&process.data_folder()).iter().any(|name| name.starts_with("set-aside-"))
+pub fn has_set_data_aside(process: &Process) -> bool {
+    let mut files = walkdir::WalkDir::new(process.data_folder()).into_iter().flatten();
+    files.any(|file| file.file_name().to_string_lossy().contains("set-aside"))
 }
 
 /// Waits until the ledger holds the numbers of the hourly job for `hour`. It does not ask a front for them.

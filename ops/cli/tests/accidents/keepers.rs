@@ -1,13 +1,16 @@
 //! Keepers that run alone, beside witnesses that still keep the log's entries.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
-use deployment::Role;
+use deployment::{Options, Role, Service, Topology};
 use phone::Verdict;
+use power_cut::Syncs;
+use segment::{Record, Round};
+use transport::{Bytes, Client, Method};
 
 use crate::{
     disks::{back_up, restore},
-    stage::{Stage, cut_power, hours},
+    stage::{PATIENCE, Stage, cut_power, eventually, hours},
     tap::Link,
 };
 
@@ -20,9 +23,23 @@ async fn f13_keepers_reveal_a_rollback_though_one_is_wiped_and_receipts_wait_for
     let wiped = stage.all(Role::Keeper)[0];
     cut_power([stage.all(Role::Aggregator), vec![wiped]].concat());
     fs::remove_dir_all(wiped.data_folder()).unwrap();
+    let before = eventually("the log", async || stage.log().await).await.entries().len();
     restore(&stage, Role::Aggregator, "empty");
     stage.recover().await;
     stage.go_to(2).await;
+    // A segment counts only the keepers' processes that it names, and a new segment needs the witnesses.
+    eventually("segments that name the restarted keeper", async || {
+        let log = stage.log().await?;
+        let rounds = log.entries()[before..].iter().filter_map(|entry| Round::decode(entry).unwrap());
+        let nodes =
+            BTreeSet::from_iter(rounds.flat_map(|round| round.records).filter_map(|record| match record {
+                Record::Open(open) if open.keepers.iter().all(Option::is_some) => Some(open.node),
+                _ => None,
+            }));
+        anyhow::ensure!(nodes.len() == 3, "only {nodes:?} have one");
+        Ok(())
+    })
+    .await;
 
     cut_power([stage.all(Role::Witness), vec![stage.all(Role::Keeper)[1]]].concat());
     stage.save_some().await;
@@ -41,13 +58,13 @@ async fn f13_keepers_reveal_a_rollback_though_one_is_wiped_and_receipts_wait_for
 async fn f10_the_witnesses_give_back_the_log_when_the_ledger_and_the_keepers_lose_every_disk() {
     let stage = Stage::with_keepers().await;
     stage.save_some().await;
-    let before = stage.log().await.unwrap();
+    let before = eventually("the log", async || stage.log().await).await;
 
     let operators = [Role::Ledger, Role::Keeper].map(|role| stage.all(role)).concat();
     cut_power([operators.clone(), stage.all(Role::Aggregator)].concat());
     operators.iter().for_each(|process| fs::remove_dir_all(process.data_folder()).unwrap());
     stage.recover().await;
-    assert!(stage.log().await.unwrap().entries().starts_with(before.entries()));
+    assert!(eventually("the log", async || stage.log().await).await.entries().starts_with(before.entries()));
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
@@ -60,23 +77,57 @@ async fn kd2_a_restore_of_a_group_with_all_its_keepers_leaves_only_the_open_hour
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the status had passed")]
-async fn known_issue_op86_the_status_fails_while_a_group_can_spare_no_other_keeper() {
+async fn op86_the_status_fails_while_the_nodes_can_spare_no_other_keeper() {
     let stage = Stage::with_keepers().await;
     let keepers = stage.all(Role::Keeper);
-    stage.block(&stage.all(Role::Aggregator), [keepers[0].node().address(deployment::Service::Main)]);
+    stage.block(&stage.all(Role::Aggregator), [keepers[0].node().address(Service::Main)]);
     // So that no connection from before is left.
     for aggregator in stage.all(Role::Aggregator) {
         aggregator.restart().unwrap();
         stage.recover().await;
     }
     stage.save_some().await;
-    // Nodes report such a keeper after ten seconds.
-    tokio::time::sleep(std::time::Duration::from_secs(15)).await;
-    crate::stage::eventually("a good status", async || stage.tally("status")).await;
+    stage.until_status_fails_with("calls to the keeper on keeper-1 fail").await;
     keepers[1].kill();
     stage.until_waiting_for(stage.all(Role::Aggregator), "the keepers").await;
-    panic!("receipts have stopped, although the status had passed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f11_a_keeper_that_cannot_write_its_registers_is_not_ready_until_it_can() {
+    let stage = Stage::shaped(Options::default(), true, Topology::with_local_keepers).await;
+    let keeper = stage.all(Role::Keeper)[1];
+    let (disk, address) = (stage.disks.of_node(keeper).unwrap(), keeper.node().address(Service::Status));
+    let until_ready_is = async |wanted: bool| {
+        eventually("its word", async || {
+            stage.save_some().await;
+            let answer =
+                Client::plain().call(Method::GET, &address, "/readyz", Bytes::new(), PATIENCE).await?;
+            anyhow::ensure!(answer.status.is_success() == wanted, "it says {}", answer.status);
+            Ok(())
+        })
+        .await;
+    };
+    disk.set_syncs(Syncs::Fail);
+    until_ready_is(false).await;
+    stage.until_status_fails_with("keeper-2: it cannot write its registers").await;
+
+    disk.set_syncs(Syncs::Work);
+    until_ready_is(true).await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+/// Two of the three stores never stop, so between them they have every saved batch.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the hour is marked")]
+async fn known_issue_nd90_keepers_that_restart_together_with_one_node_leave_nothing_unverified() {
+    let stage = Stage::with_keepers().await;
+    stage.save_some().await;
+    cut_power([stage.all(Role::Keeper), stage.all(Role::Aggregator)[..1].to_vec()].concat());
+    stage.recover().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    assert!(!stage.is_unverified(1).await, "the hour is marked");
 }
 
 /// The group and every keeper go back within hour 1. Hour 2 follows with no fault.

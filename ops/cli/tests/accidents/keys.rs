@@ -1,16 +1,20 @@
 //! New keys that cannot be passed on, or committed.
 
-use deployment::{Role, Service};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use axum::http::Request;
+use deployment::{Process, Role, Service};
 use protocol::{
-    encode,
-    service::{KEYS_PATH, KeyRequest},
+    Key, KeyTerms, decode, encode,
+    service::{GROUP_HEADER, KEYS_PATH, KeyRequest},
 };
-use transport::{Client, Method, Party};
+use transport::{Client, Party};
 
 use crate::stage::{PATIENCE, Stage, hours, job};
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leader_whose_peers_cannot_fetch_its_keys_stops_nothing_at_midnight() {
+async fn a_node_whose_peers_cannot_fetch_its_keys_stops_nothing_at_midnight() {
     let stage = Stage::start().await;
     let job = stage.publish(&job(48, 4, 1)).await;
     let [leader, second, third] = stage.aggregators().await;
@@ -21,9 +25,6 @@ async fn a_leader_whose_peers_cannot_fetch_its_keys_stops_nothing_at_midnight() 
     }
     stage.go_to(51).await;
     assert_eq!(stage.counted(job, hours(48, 1)).await, stage.acknowledged(hours(48, 1)));
-    // A group that stalls also recovers, but only once its leader has given way.
-    let log = std::fs::read_to_string(leader.log_path()).unwrap();
-    assert!(!log.contains("it can commit nothing"), "the group stalled:\n{log}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -48,14 +49,30 @@ async fn asking_again_for_a_key_that_cannot_be_committed_draws_no_other() {
     let stage = Stage::start().await;
     let all = stage.aggregators().await;
     stage.block(&all, all.iter().map(|it| it.node().address(Service::Partials)));
-    let token = stage.cluster.deployment().operator_token().unwrap().shown_to(Party::Aggregator);
-    let (client, address) = (Client::holding(token), all[0].node().address(Service::Main));
-    let request = encode(&KeyRequest { slots: hours(72, 24), readers: Default::default() });
-    let keyring_bytes = || std::fs::metadata(all[0].data_folder().join("keyring")).unwrap().len();
+    let request = KeyRequest { slots: hours(72, 24), readers: Default::default() };
+    let keyring_bytes = || std::fs::metadata(keyring_of(all[0])).unwrap().len();
     let before = keyring_bytes();
     for _ in 0..50 {
-        client.call(Method::POST, &address, KEYS_PATH, request.clone().into(), PATIENCE).await.unwrap();
+        _ = ask_for_a_key(&stage, all[0], &request).await;
     }
     // A key takes 1,290 bytes. The first request may be made before the block takes effect.
-    assert!(keyring_bytes() < before + 2 * 1290, "it went from {before} to {} bytes", keyring_bytes());
+    assert!(
+        (before + 1..before + 2 * 1290).contains(&keyring_bytes()),
+        "it went from {before} to {} bytes",
+        keyring_bytes()
+    );
+}
+
+/// Asks as the ledger does.
+pub async fn ask_for_a_key(stage: &Stage, node: &Process, request: &KeyRequest) -> Result<KeyTerms> {
+    let client = Client::holding(stage.cluster.deployment().operator_token()?.shown_to(Party::Aggregator));
+    let request = Request::post(KEYS_PATH).header(GROUP_HEADER, "0").body(encode(request).into())?;
+    Ok(decode::<Key>(&client.send(&node.node().address(Service::Main), request, PATIENCE).await?.ok()?.body)?
+        .terms)
+}
+
+/// The file with the keys of its one build.
+pub fn keyring_of(node: &Process) -> PathBuf {
+    let mut entries = std::fs::read_dir(node.data_folder()).unwrap().flatten();
+    entries.find(|it| it.file_name().to_string_lossy().starts_with("keyring-")).unwrap().path().join("sealed")
 }

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use transport::Bytes;
 
 use crate::{
-    disks::{back_up, copy},
+    disks::back_up,
     stage::{Stage, cut_power, eventually, hours, job, slot},
 };
 
@@ -73,7 +73,7 @@ async fn f8_with_one_machine_dead_another_restarts_without_an_operator() {
     let [a, b, c] = stage.aggregators().await;
     stage.save_some().await;
     c.kill();
-    stage.until_two_vote([a, b]).await;
+    stage.until_segments_name(2).await;
     for survivor in [b, a] {
         stage.save_some().await;
         survivor.restart().unwrap();
@@ -94,27 +94,12 @@ async fn f8_machines_that_die_in_a_power_cut_are_declared_lost_and_replaced() {
 
     cut_power(stage.cluster.processes());
     let is_gone = |process: &Process| gone.iter().any(|gone| gone.node() == process.node());
-    let slow = stage.all(Role::Aggregator).into_iter().find(|process| !is_gone(process)).unwrap();
-    for process in stage.cluster.processes() {
-        if !is_gone(process) && process.node() != slow.node() {
-            process.start().unwrap();
-        }
-    }
-    stage.until_waiting_for(stage.all(Role::Aggregator), "to answer").await;
-    let refusal = stage.tally(&format!("machine lost {}", gone[0].node().machine)).unwrap_err();
-    assert!(refusal.contains(&format!("{} was not told", slow.node().name)), "{refusal}");
-    slow.start().unwrap();
+    stage.cluster.present().filter(|process| !is_gone(process)).for_each(|process| process.start().unwrap());
     let (ledger, nonce) =
         (stage.cluster.deployment().ledger().unwrap(), [protocol::Entry::Nonce(Default::default())]);
     eventually("the ledger to go on by itself", async || ledger.append(&nonce).await).await;
-    for process in stage.all(Role::Aggregator) {
-        if !is_gone(process) {
-            stage
-                .until_waiting_for(vec![process], &format!("for {} to answer", gone[0].node().machine))
-                .await;
-        }
-    }
-    assert_eq!(stage.send(&stage.seal().await).await, None, "the dead machine may hold the only good log");
+    stage.save_some().await;
+    stage.until_status_fails_with(&format!("machine lost {}", gone[0].node().machine)).await;
     let line = format!("machine lost {} {}", gone[0].node().machine, gone[1].node().machine);
     eventually(&line, async || stage.tally(&line)).await;
     stage.save_some().await;
@@ -164,24 +149,34 @@ async fn v8_a_group_goes_on_by_itself_after_a_power_cut_from_which_its_leader_ne
     stage.assert_whole(3).await;
 }
 
-/// It sees just the same if one aggregator and the witnesses were restored, and the absent disk is the only good one (RS50).
+/// It sees just the same if one aggregator and the witnesses were restored, and the absent disk is the only good one.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it waits for a person")]
-async fn known_issue_v8_a_group_goes_on_without_a_machine_though_its_witnesses_lost_power_too() {
+async fn v8_receipts_go_on_without_a_machine_though_the_keepers_lost_power_too_and_releases_wait_for_it() {
     let stage = Stage::start().await;
-    stage.recover().await;
+    stage.save_some().await;
     let [gone, others @ ..] = stage.aggregators().await;
     cut_power(stage.cluster.processes());
     stage.cluster.present().filter(|it| it.node() != gone.node()).for_each(|it| it.start().unwrap());
-    stage.until_waiting_for(others.into(), "most witnesses have restarted too").await;
-    assert!(stage.send(&stage.seal().await).await.is_some(), "it waits for a person");
+    stage.save_some().await;
+    eventually("the wait to be named", async || {
+        let problems = stage.cluster.status(others[0]).await?.problems.concat();
+        ensure!(
+            problems.contains(&format!("releases wait for {}", gone.node().machine)),
+            "it says {problems:?}"
+        );
+        Ok(())
+    })
+    .await;
+
+    stage.recover().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
 }
 
 /// Only A and C have the last uploads. A's disk goes back, and C is late.
 #[tokio::test(flavor = "multi_thread")]
-async fn v8_it_still_waits_if_the_absent_machine_has_the_only_copy_of_an_upload() {
+async fn v8_a_release_waits_if_the_absent_machine_has_the_only_copy_of_an_upload() {
     let stage = Stage::start().await;
-    stage.recover().await;
     back_up(&stage, Role::Aggregator, "earlier").await;
     let [a, b, c] = stage.aggregators().await;
     b.kill();
@@ -190,55 +185,25 @@ async fn v8_it_still_waits_if_the_absent_machine_has_the_only_copy_of_an_upload(
     fs::remove_dir_all(a.data_folder()).unwrap();
     fs::rename(a.data_folder().with_file_name("earlier"), a.data_folder()).unwrap();
     [a, b].iter().for_each(|process| process.start().unwrap());
-    stage.until_waiting_for(vec![a, b], "the witnesses know of what these disks lack").await;
-
-    stage.recover().await;
     stage.go_to(3).await;
-    stage.assert_whole(1).await;
-}
+    stage.until_status_fails_with(&format!("it needs the store of {}", c.node().machine)).await;
+    assert!(stage.api.raw_release(stage.hourly, hours(1, 1)).await.is_err());
 
-/// Afterwards, A and an old disk of B know only that C was removed, and must not go on without it.
-#[tokio::test(flavor = "multi_thread")]
-async fn r4b_a_machine_that_was_removed_stands_in_for_a_hung_disk_and_nothing_is_lost() {
-    let stage = Stage::on_volatile_disks().await;
     stage.recover().await;
-    let [a, b, c] = stage.aggregators().await;
-    c.kill();
-    stage.until_two_vote([a, b]).await;
-    stage.save_some().await;
-    let backup = b.data_folder().with_file_name("backup");
-    b.pause();
-    copy(&b.data_folder(), &backup);
-    b.resume();
-    stage.save_some().await;
-
-    stage.disks.of_node(a).unwrap().set_syncs(Syncs::Hang);
-    c.start().unwrap();
-    stage.save_some().await;
-
-    cut_power([a, b, c]);
-    stage.disks.of_node(a).unwrap().set_syncs(Syncs::Work);
-    fs::remove_dir_all(b.data_folder()).unwrap();
-    fs::rename(backup, b.data_folder()).unwrap();
-    [a, b].iter().for_each(|process| process.start().unwrap());
-    stage.until_waiting_for(vec![a, b], "the witnesses know of what these disks lack").await;
-    stage.recover().await;
-    stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
 
 /// The disks of B and C are never touched. The front loses power too, so that no watermark can show a loss.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes over a minute, since a frozen machine keeps its vote for that long"]
-async fn one_wiped_disk_leaves_no_release_short_after_a_frozen_machine_lost_its_vote() {
+async fn one_wiped_disk_leaves_no_release_short_after_a_frozen_machine_was_left_out() {
     let stage = Stage::start().await;
     stage.recover().await;
     let [a, b, c] = stage.aggregators().await;
     c.pause();
-    stage.until_two_vote([a, b]).await;
+    stage.until_segments_name(2).await;
     stage.save_some().await;
     sleep(Duration::from_millis(500)).await;
-    // B dies just as C wakes. A and C are right to wait for it.
+    // B dies just as C wakes.
     b.kill();
     c.resume();
     let mut unanswered = None;
@@ -264,10 +229,19 @@ async fn one_wiped_disk_leaves_no_release_short_after_a_frozen_machine_lost_its_
     stage.assert_whole(1).await;
 }
 
-/// A cold start that chose this machine again and again would go round some 500 times.
+/// Nodes that sealed one another's segments again and again would open hundreds.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes twenty minutes"]
 async fn a_machine_that_cannot_dial_for_twenty_minutes_loses_no_slot() {
+    leave_a_machine_unable_to_dial(Duration::from_secs(20 * 60)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_cannot_dial_does_not_keep_sealing_its_peers_segments() {
+    leave_a_machine_unable_to_dial(Duration::from_secs(45)).await;
+}
+
+async fn leave_a_machine_unable_to_dial(period: Duration) {
     let stage = Stage::start().await;
     stage.save_some().await;
     stage.recover().await;
@@ -276,15 +250,13 @@ async fn a_machine_that_cannot_dial_for_twenty_minutes_loses_no_slot() {
 
     // Its calls to its peers go nowhere, and theirs reach it.
     let [a, b, c] = stage.all(Role::Aggregator)[..] else { panic!("there are three") };
-    let moves = stage.cluster.deployment().machine(&c.node().machine).path().join("moves.txt");
-    let nowhere = |peer: &Process| format!("{} 127.0.0.1:1\n", peer.node().address(Service::Peers));
-    fs::write(&moves, [a, b].map(nowhere).concat()).unwrap();
+    stage.block_peers(c, [a, b]);
     stage.cluster.start_all().unwrap();
-    sleep(Duration::from_secs(20 * 60)).await;
-    fs::remove_file(moves).unwrap();
+    sleep(period).await;
+    stage.block(&[c], []);
     stage.recover().await;
-    let generation = stage.cluster.status(a).await.unwrap().replica.unwrap().generation;
-    assert!(generation < 20, "it is in generation {generation}");
+    let opened = stage.segments().await.unwrap().iter().count();
+    assert!(opened < 20, "{opened} segments were opened");
 
     stage.go_to(4).await;
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await.err(), None, "no disk was lost");
@@ -312,10 +284,10 @@ async fn releases_go_on_past_midnight_while_the_leaders_disk_hangs() {
 async fn uploads_are_saved_after_a_restart_while_one_followers_disk_hangs() {
     let stage = Stage::on_volatile_disks().await;
     stage.recover().await;
-    let [leader, restarted, hung] = stage.aggregators().await;
+    let [_, restarted, hung] = stage.aggregators().await;
     stage.disks.of_node(hung).unwrap().set_syncs(Syncs::Hang);
     stage.save_some().await;
-    stage.until_two_vote([leader, restarted]).await;
+    stage.until_segments_name(2).await;
     restarted.restart().unwrap();
     stage.save_some().await;
 }
@@ -335,7 +307,7 @@ async fn uploads_are_saved_after_a_restart_just_as_the_leaders_disk_hangs() {
 
 /// The disk of B is empty, and C lacks uploads.
 #[tokio::test(flavor = "multi_thread")]
-async fn uploads_are_saved_although_the_machine_with_the_only_good_log_cannot_dial() {
+async fn uploads_are_saved_although_the_machine_with_the_only_good_store_cannot_dial() {
     let stage = Stage::start().await;
     stage.recover().await;
     let [a, b, c] = stage.aggregators().await;
@@ -344,9 +316,7 @@ async fn uploads_are_saved_although_the_machine_with_the_only_good_log_cannot_di
     cut_power([a, b]);
     fs::remove_dir_all(b.data_folder()).unwrap();
 
-    let moves = stage.cluster.deployment().machine(&a.node().machine).path().join("moves.txt");
-    let nowhere = |peer: &Process| format!("{} 127.0.0.1:1\n", peer.node().address(Service::Peers));
-    fs::write(&moves, [b, c].map(nowhere).concat()).unwrap();
+    stage.block_peers(a, [b, c]);
     stage.cluster.start_all().unwrap();
     stage.save_some().await;
     stage.go_to(4).await;
@@ -446,13 +416,10 @@ async fn a_rolling_restart_works_while_a_replacement_waits_for_its_endorsers() {
     stage.recover().await;
     let [a, b, c] = stage.aggregators().await;
     c.kill();
-    stage.until_two_vote([a, b]).await;
+    stage.until_segments_name(2).await;
     stage.tally(&format!("machine replace {}", c.node().machine)).unwrap();
     // The trial endorsers signed at once, which others would not have.
-    let host = stage.cluster.deployment().machine(&c.node().machine).path().join("aggregator-host.json");
-    let mut config: serde_json::Value = serde_json::from_slice(&fs::read(&host).unwrap()).unwrap();
-    config["chip_endorsements"] = serde_json::json!([]);
-    fs::write(host, config.to_string()).unwrap();
+    stage.configure(c, "/chip_endorsements", serde_json::json!([]));
     c.start().unwrap();
     sleep(Duration::from_secs(2)).await;
 
@@ -478,14 +445,14 @@ async fn bring_back_a_lost_machine(meanwhile: impl FnOnce(&Stage)) {
     stage.recover().await;
     let [a, b, c] = stage.aggregators().await;
     c.kill();
-    stage.until_two_vote([a, b]).await;
+    stage.until_segments_name(2).await;
     stage.save_some().await;
     sleep(Duration::from_millis(500)).await;
     cut_power([a, b]);
     let backup = a.data_folder().with_file_name("backup");
     assert!(Command::new("cp").arg("-R").args([&a.data_folder(), &backup]).status().unwrap().success());
 
-    // A and C go on without B, which knows only that C was removed.
+    // A and C go on without B.
     [a, c].iter().for_each(|process| process.start().unwrap());
     let line = format!("machine lost {}", b.node().machine);
     eventually(&line, async || stage.tally(&line)).await;
@@ -496,8 +463,9 @@ async fn bring_back_a_lost_machine(meanwhile: impl FnOnce(&Stage)) {
     fs::rename(backup, a.data_folder()).unwrap();
     meanwhile(&stage);
     [a, b].iter().for_each(|process| process.start().unwrap());
+    stage.until_waiting_for(vec![b], "declared lost").await;
     sleep(Duration::from_secs(3)).await;
-    stage.recover().await;
+    stage.cluster.start_all().unwrap();
     stage.go_to(4).await;
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await.err(), None, "only one disk was put back");
     stage.assert_whole(1).await;
@@ -509,69 +477,63 @@ async fn a_replacement_that_was_declared_lost_before_it_started_need_not_count_a
     stage.recover().await;
     let [a, b, c] = stage.aggregators().await;
     c.kill();
-    stage.until_two_vote([a, b]).await;
+    stage.until_segments_name(2).await;
     let [lost, replace] = ["lost", "replace"].map(|verb| format!("machine {verb} {}", c.node().machine));
     for line in [&lost, &replace, &lost] {
         eventually(line, async || stage.tally(line)).await;
     }
-    stage.recover().await;
-    eventually("the status to name the remedy", async || {
-        stage.tally("status").and_then(|said| if said.contains(&replace) { Ok(()) } else { Err(said) })
-    })
-    .await;
-    eventually(&replace, async || stage.tally(&replace)).await;
-    assert!(c.data_folder().exists(), "a machine that runs was replaced");
+    c.start().unwrap();
+    stage.until_waiting_for(vec![c], &replace).await;
     assert!(stage.tally(&replace).unwrap_err().contains("still answers"));
+    assert!(c.data_folder().exists(), "a machine that runs was replaced");
+    c.stop();
+    stage.tally(&replace).unwrap();
+    stage.recover().await;
 
-    // With the mark, this cold start would wait for A.
+    // From here every receipt needs the store of C.
     a.kill();
-    stage.until_two_vote([b, c]).await;
+    stage.until_segments_name(2).await;
     stage.save_some().await;
     b.restart().unwrap();
     stage.save_some().await;
-}
-
-/// How soon is a bar of `tools/bars`.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_killed_leader_is_known_to_have_ended_and_a_frozen_one_is_only_timed_out() {
-    let stage = Stage::start().await;
-    let notices = || {
-        let logs =
-            stage.all(Role::Aggregator).into_iter().map(|process| fs::read_to_string(process.log_path()));
-        logs.map(|log| log.unwrap().matches("has ended").count()).sum::<usize>()
-    };
-    let [frozen, ..] = stage.aggregators().await;
-    frozen.pause();
-    stage.save_some().await;
-    frozen.resume();
-    assert_eq!(notices(), 0);
-
-    // On a starved machine, the lease may run out before anyone has looked.
-    eventually("a follower to notice", async || {
-        stage.recover().await;
-        stage.aggregators().await[0].kill();
-        stage.save_some().await;
-        (notices() > 0).then_some(()).ok_or("none has")
-    })
-    .await;
-    stage.go_to(3).await;
-    stage.assert_whole(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_host_whose_enclave_freezes_stops_so_that_its_group_goes_on() {
     let stage = Stage::start().await;
     stage.save_some().await;
-    let [leader, others @ ..] = stage.aggregators().await;
+    let [leader, ..] = stage.aggregators().await;
     let threads = fs::read_dir(format!("/proc/{}/task", leader.pid().unwrap())).unwrap().flatten();
     let children: String = threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
     kill_process(Pid::from_raw(children.trim().parse().unwrap()).unwrap(), Signal::STOP).unwrap();
 
     stage.save_some().await;
-    stage.until_two_vote(others).await;
+    stage.until_segments_name(2).await;
     assert!(leader.check_alive().unwrap_err().to_string().contains("the enclave has stopped"));
     leader.kill();
     stage.recover().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f10_a_replacement_takes_its_build_from_a_peer_after_the_ledger_has_lost_every_disk() {
+    let stage = Stage::start().await;
+    let installed = fs::read(deployment::Binaries::beside(env!("CARGO_BIN_EXE_tally")).aggregator).unwrap();
+    fs::write(stage.folder.path().join("new"), [&installed[..], b"!"].concat()).unwrap();
+    stage.tally("upgrade new --commit two").unwrap();
+    stage.look_again(1).await;
+    stage.save_some().await;
+    stage.recover().await;
+
+    let [replaced, other, _] = stage.aggregators().await;
+    let wiped = [stage.all(Role::Ledger), vec![replaced]].concat();
+    cut_power(wiped.clone());
+    wiped.iter().for_each(|process| fs::remove_dir_all(process.data_folder()).unwrap());
+    fs::remove_dir_all(replaced.data_folder().with_extension("builds")).unwrap();
+    stage.recover().await;
+    other.kill();
+    stage.save_some().await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }

@@ -1,6 +1,8 @@
 //! The accidents of `docs/accidents.md`, on the real binaries.
 
+mod bars;
 mod chips;
+mod copies;
 mod disks;
 mod keepers;
 mod keys;
@@ -9,6 +11,9 @@ mod planted;
 mod power;
 mod releases;
 mod rollbacks;
+#[path = "../settling/mod.rs"]
+mod settling;
 mod slots;
 mod stage;
+mod starts;
 mod tap;

@@ -3,7 +3,7 @@
 //! Tally keeps most things in several places, so one node's missing sync is easily made good by another's copy. These
 //! tests therefore also look at each role alone.
 
-use std::{fs, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use deployment::{Process, Role};
@@ -14,7 +14,10 @@ use protocol::{Entry, Hash, Model};
 use tokio::time::timeout;
 use transport::Bytes;
 
-use crate::stage::{Stage, eventually};
+use crate::{
+    disks::has_set_data_aside,
+    stage::{Stage, eventually},
+};
 
 /// How long a node is given to make an acknowledgement that it must not make. A slow machine can only miss one.
 const CHANCE: Duration = Duration::from_secs(1);
@@ -50,8 +53,7 @@ async fn f7_a_power_cut_of_every_machine_loses_nothing_acknowledged_whichever_un
             Some(blob)
         );
         for replica in stage.cluster.present().filter(|process| process.node().role.is_replicated()) {
-            let mut files = fs::read_dir(replica.data_folder()).unwrap().flatten();
-            let is_damaged = files.any(|file| file.file_name().to_string_lossy().starts_with("set-aside"));
+            let is_damaged = has_set_data_aside(replica);
             assert!(!is_damaged, "{} found damage, where {survivors:?} survived", replica.node().name);
         }
     }
@@ -78,7 +80,10 @@ async fn f7_a_node_that_has_come_to_rest_has_synced_every_file_and_name() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f11_no_upload_is_saved_while_the_syncs_of_a_majority_hang_or_fail() {
-    let stage = Stage::on_volatile_disks().await;
+    stop_the_syncs_of_a_majority(Stage::on_volatile_disks().await).await;
+}
+
+pub async fn stop_the_syncs_of_a_majority(stage: Stage) {
     // The leader comes first, so it is among the victims in half of the rounds.
     for (syncs, first) in [(Syncs::Hang, 0), (Syncs::Hang, 1), (Syncs::Fail, 0), (Syncs::Fail, 1)] {
         stage.save_some().await;

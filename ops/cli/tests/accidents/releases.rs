@@ -10,7 +10,7 @@ use crate::{
 };
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f6_a_leader_that_dies_around_any_step_leaves_one_entry_and_one_set_of_numbers() {
+async fn f6_a_node_that_dies_around_any_step_leaves_one_entry_and_one_set_of_numbers() {
     let stage = Stage::start().await;
     let steps = [Step::LogClose, Step::LogRelease, Step::StoreNumbers];
     let moments = steps.into_iter().flat_map(|step| [Moment::Before(step), Moment::After(step)]);
@@ -20,7 +20,7 @@ async fn f6_a_leader_that_dies_around_any_step_leaves_one_entry_and_one_set_of_n
         stage.tap.set(Link::CutAt(moment, slot(hour)));
         stage.go_to(hour + 2).await;
         eventually("the step", async || stage.tap.is_cut().then_some(()).ok_or("it has not come")).await;
-        stage.aggregators().await[0].kill();
+        stage.cluster.process(&stage.tap.cut_by()).unwrap().kill();
         stage.tap.set(Link::Open);
         stage.assert_whole(hour).await;
         stage.recover().await;
@@ -29,7 +29,7 @@ async fn f6_a_leader_that_dies_around_any_step_leaves_one_entry_and_one_set_of_n
     let log = eventually("the log", async || stage.log().await).await;
     for (hour, moment) in rounds {
         let served = Hash::of(&stage.release(stage.hourly, hours(hour, 1)).await.unwrap());
-        let logged = log.entries().iter().filter_map(|entry| match decode(entry).unwrap() {
+        let logged = log.entries().iter().filter_map(|entry| match decode(entry).ok()? {
             Entry::Release(entry) if entry.slots == hours(hour, 1) => Some(entry.numbers),
             _ => None,
         });

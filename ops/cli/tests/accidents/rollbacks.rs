@@ -1,30 +1,22 @@
 //! Every disk of a group goes back to an earlier time, and only the witnesses and the ledger can tell.
 
-use std::{
-    fs,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
-    },
-    time::Duration,
-};
+use std::{fs, time::Duration};
 
-use anyhow::{Context, ensure};
-use deployment::{Process, Role, Service, Survey};
+use anyhow::ensure;
+use deployment::{Process, Role, Service};
 use futures_util::future::join_all;
 use phone::Verdict;
-use protocol::{Closing, Entry, GroupId, Weight, decode};
+use protocol::Closing;
 use tokio::time::{Instant, sleep};
-use transport::{Bytes, Method, Problem};
 
 use crate::{
     disks::{back_up, copy, restore},
-    stage::{PATIENCE, Stage, cut_power, eventually, hours, slot},
+    stage::{Stage, Upload, cut_power, eventually, hours, slot},
     tap::Link,
 };
 
 /// For how long a test looks for something that must not happen. It is twice what a group waits before a close.
-const WATCH_FOR: Duration = Duration::from_secs(4);
+pub const WATCH_FOR: Duration = Duration::from_secs(4);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_a_restored_group_gives_no_receipt_until_it_has_read_what_was_released_since() {
@@ -40,15 +32,13 @@ async fn f13_a_restored_group_gives_no_receipt_until_it_has_read_what_was_releas
     cut_power(stage.all(Role::Front));
     restore(&stage, Role::Aggregator, "hour 1");
     stage.aggregators().await;
-    let began = Instant::now();
-    while began.elapsed() < WATCH_FOR {
-        assert_eq!(stage.send(&retried_late).await, None);
-        sleep(Duration::from_millis(100)).await;
-    }
+    assert_no_receipt(&stage, &retried_late).await;
     stage.until_waiting_for(stage.all(Role::Aggregator), "the ledger").await;
 
     stage.tap.set(Link::Open);
-    assert_eq!(stage.deliver(&retried_late).await, Verdict::Closed);
+    stage.save_some().await;
+    // The list of that hour's uploads went with the disks, so no verdict can be given.
+    assert_no_receipt(&stage, &retried_late).await;
     stage.assert_whole(1).await;
 }
 
@@ -57,19 +47,19 @@ async fn f13_a_rollback_of_over_ten_minutes_is_found_in_the_ledger_though_no_wit
     let stage = Stage::start().await;
     back_up(&stage, Role::Aggregator, "empty").await;
     stage.save_some().await;
-    let size = eventually("the log", async || stage.log().await).await.entries().len();
     stage.set_time(slot(1).time() + 15 * 60);
-    eventually("a watermark in the ledger", async || {
-        let log = stage.log().await?;
-        ensure!(log.entries()[size..].iter().any(|entry| matches!(decode(entry), Ok(Entry::Watermark(_)))));
+    eventually("marks of all ten batches in the ledger", async || {
+        // Probes make batches too, but only an upload takes a chain to this hour.
+        let marks = Vec::from_iter(stage.segments().await?.iter().map(|it| it.mark().end));
+        ensure!(
+            marks.iter().filter(|it| it.slot == u64::from(slot(1).0)).map(|it| it.length - 1).sum::<u64>()
+                >= 10
+        );
         Ok(())
     })
     .await;
 
-    cut_power(stage.all(Role::Aggregator));
-    forget_watermarks(&stage.all(Role::Witness));
-    restore(&stage, Role::Aggregator, "empty");
-    stage.recover().await;
+    restore_while_keepers_forget(&stage, "empty").await;
     stage.go_to(2).await;
     stage.save_some().await;
     stage.go_to(4).await;
@@ -110,7 +100,7 @@ async fn f13_a_restored_group_closes_nothing_before_witnesses_that_were_cut_off_
     stage.block(&aggregators, witnesses[..2].iter().map(|it| it.node().address(Service::Main)));
     stage.set_clock(3);
     restore(&stage, Role::Aggregator, "empty");
-    stage.until_waiting_for(aggregators.clone(), "the witnesses").await;
+    stage.until_waiting_for(aggregators.clone(), "the keepers").await;
     sleep(2 * WATCH_FOR).await;
     let log = eventually("the log", async || stage.log().await).await;
     assert!(log.keys().all(|key| log.closing(&key.public, slot(1)).is_none()));
@@ -143,7 +133,10 @@ async fn f13_a_rollback_is_reported_while_the_front_is_out_of_touch() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_a_short_rollback_is_reported_though_every_process_has_restarted() {
-    let stage = Stage::start().await;
+    roll_back_in_a_power_cut(Stage::start().await).await;
+}
+
+pub async fn roll_back_in_a_power_cut(stage: Stage) {
     back_up(&stage, Role::Aggregator, "earlier").await;
     save_some_unseen_by_the_ledger(&stage).await;
     cut_power(stage.cluster.present().collect::<Vec<_>>());
@@ -176,16 +169,15 @@ async fn f13_a_rollback_of_hours_is_reported_though_the_group_could_not_reach_th
     }
 }
 
-/// Only three witnesses hold the watermark. One of those loses it, and another is away when the group comes back.
+/// Only three witnesses hold the vote. One of those loses it, and another is away when the group comes back.
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_a_rollback_is_reported_though_only_one_witness_that_answers_knows_of_it() {
     let stage = Stage::start().await;
     let witnesses = stage.all(Role::Witness);
-    until_each_has_a_register(&witnesses).await;
     cut_power(witnesses[..1].to_vec());
     snapshot(&stage, "empty");
     save_some_unseen_by_the_ledger(&stage).await;
-    forget_watermarks(&witnesses[1..2]);
+    forget_registers(&witnesses[1..2]);
     witnesses[2].pause();
     cut_power(stage.all(Role::Front));
     restore(&stage, Role::Aggregator, "empty");
@@ -195,31 +187,11 @@ async fn f13_a_rollback_is_reported_though_only_one_witness_that_answers_knows_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn k5_a_rollback_of_two_disks_loses_nothing_though_the_good_one_is_away_at_first() {
+async fn f13_a_rollback_of_two_disks_loses_nothing_though_the_good_one_is_away_at_first() {
     let stage = Stage::start().await;
-    roll_back_two_disks_while_the_third_is_away(&stage).await;
-    stage.recover().await;
-    stage.save_some().await;
-    stage.go_to(4).await;
-    stage.assert_whole(1).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn k5_a_rollback_of_two_disks_is_reported_if_the_third_is_declared_lost() {
-    let stage = Stage::start().await;
-    let away = roll_back_two_disks_while_the_third_is_away(&stage).await;
-    let line = format!("machine lost {}", away.node().machine);
-    eventually(&line, async || stage.tally(&line)).await;
-    stage.deliver(&stage.seal().await).await;
-    stage.go_to(4).await;
-    assert_lost(&stage, 1).await;
-}
-
-/// Returns the third, once the others are waiting for it.
-async fn roll_back_two_disks_while_the_third_is_away(stage: &Stage) -> &Process {
     let [a, b, c] = stage.aggregators().await;
     c.kill();
-    stage.until_two_vote([a, b]).await;
+    stage.until_segments_name(2).await;
     stage.save_some().await;
     cut_power([a, b]);
     let old_disks = [a, b].map(|it| (it.data_folder(), it.data_folder().with_extension("old")));
@@ -227,26 +199,37 @@ async fn roll_back_two_disks_while_the_third_is_away(stage: &Stage) -> &Process 
         assert!(std::process::Command::new("cp").arg("-a").args([disk, copy]).status().unwrap().success());
     }
     stage.recover().await;
-    save_some_unseen_by_the_ledger(stage).await;
+    stage.until_segments_name(3).await;
+    stage.tap.set(Link::Cut);
+    stage.save_some().await;
+    // A batch need not have reached it, but it is refilled before it is ready.
+    c.kill();
+    stage.recover().await;
 
     cut_power([a, b, c, stage.all(Role::Front)[0]]);
+    stage.tap.set(Link::Open);
     for (disk, copy) in &old_disks {
         fs::remove_dir_all(disk).unwrap();
         fs::rename(copy, disk).unwrap();
     }
     [a, b, stage.all(Role::Front)[0]].iter().for_each(|process| process.start().unwrap());
-    stage.until_waiting_for(vec![a, b], "the witnesses know of what these disks lack").await;
-    c
+    stage.deliver(&stage.seal().await).await;
+    stage.recover().await;
+    stage.go_to(4).await;
+    stage.assert_whole(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_no_receipt_is_given_while_two_witnesses_are_down_and_no_upload_is_lost() {
-    let stage = Stage::start().await;
+    stop_two_witnesses(Stage::start().await, "the keepers").await;
+}
+
+pub async fn stop_two_witnesses(stage: Stage, awaited: &str) {
     stage.save_some().await;
     let upload = stage.seal().await;
     cut_power(stage.all(Role::Witness)[..2].to_vec());
     assert_eq!(stage.send(&upload).await, None);
-    stage.until_waiting_for(stage.all(Role::Aggregator), "the witnesses").await;
+    stage.until_waiting_for(stage.all(Role::Aggregator), awaited).await;
 
     stage.recover().await;
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
@@ -254,62 +237,8 @@ async fn f13_no_receipt_is_given_while_two_witnesses_are_down_and_no_upload_is_l
     stage.assert_whole(1).await;
 }
 
-/// Two witnesses answer every question, so the upload's watermark is cleared. But no write of a further one reaches them.
 #[tokio::test(flavor = "multi_thread")]
-async fn f13_no_receipt_is_given_for_a_watermark_that_is_cleared_and_not_stored() {
-    let stage = Stage::start().await;
-    let (aggregators, witnesses) = (stage.all(Role::Aggregator), stage.all(Role::Witness));
-    let (is_shut, has_dropped) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
-    let furthest = Arc::new(AtomicU64::new(0));
-    let mut moves = String::new();
-    for witness in &witnesses[..2] {
-        let address = witness.node().address(Service::Main);
-        let listener = transport::listen("127.0.0.1:0").await.unwrap();
-        moves += &format!("{address} {}\n", listener.local_addr().unwrap());
-        let (is_shut, has_dropped, furthest) = (is_shut.clone(), has_dropped.clone(), furthest.clone());
-        let identity = stage.cluster.deployment().identity(witness.node()).unwrap();
-        let client = identity.client();
-        let relay = async move |body: Bytes| {
-            // The register's name, the writer's certificate, the signed write and a nonce.
-            type Write = (witness_client::Watermark, Option<witness_client::Watermark>, Vec<u8>);
-            let (.., (written, ..), _): ([u8; 32], u32, Vec<u8>, Write, [u8; 32]) = decode(&body).unwrap();
-            if !is_shut.load(SeqCst) {
-                furthest.fetch_max(written.batches, SeqCst);
-            } else if written.batches > furthest.load(SeqCst) {
-                has_dropped.store(true, SeqCst);
-                return Err(Problem::unavailable("no_witness", "the write is dropped"));
-            }
-            let answer = client.call(Method::POST, &address, "/watermark", body, PATIENCE).await;
-            let answer = answer.map_err(|error| Problem::unavailable("no_witness", error))?;
-            Ok((answer.status, answer.body))
-        };
-        tokio::spawn(transport::serve_as(listener, identity, axum::Router::new().fallback(relay)));
-    }
-    cut_power(aggregators.clone());
-    for process in &aggregators {
-        let folder = stage.cluster.deployment().machine(&process.node().machine);
-        fs::write(folder.path().join(transport::MOVES_FILE), &moves).unwrap();
-    }
-    stage.recover().await;
-    stage.save_some().await;
-
-    let upload = stage.seal().await;
-    is_shut.store(true, SeqCst);
-    eventually("a cleared watermark to be written", async || {
-        assert_eq!(stage.send(&upload).await, None);
-        ensure!(has_dropped.load(SeqCst), "none has been");
-        Ok(())
-    })
-    .await;
-
-    is_shut.store(false, SeqCst);
-    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
-    stage.go_to(3).await;
-    stage.assert_whole(1).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn f13_a_power_cut_is_not_taken_for_a_rollback_though_a_witness_holds_an_old_watermark() {
+async fn f13_a_power_cut_is_not_taken_for_a_rollback_though_a_witness_holds_an_old_vote() {
     let stage = Stage::start().await;
     stage.save_some().await;
     stage.all(Role::Witness)[0].kill();
@@ -325,7 +254,7 @@ async fn f13_a_power_cut_is_not_taken_for_a_rollback_though_a_witness_holds_an_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f13_a_leader_that_cannot_reach_the_witnesses_makes_way_for_one_that_can() {
+async fn f13_a_node_that_cannot_reach_the_keepers_makes_way_for_one_that_can() {
     let stage = Stage::start().await;
     let (aggregators, witnesses) = (stage.all(Role::Aggregator), stage.all(Role::Witness));
     let addresses = || witnesses.iter().map(|it| it.node().address(Service::Main));
@@ -333,20 +262,21 @@ async fn f13_a_leader_that_cannot_reach_the_witnesses_makes_way_for_one_that_can
     cut_power(aggregators.clone());
     stage.block(&aggregators, addresses().take(2));
     stage.cluster.start_all().unwrap();
-    stage.until_waiting_for(aggregators, "the witnesses").await;
+    stage.until_waiting_for(aggregators, "the keepers").await;
 
     // It cannot take over the register.
     let [_, second, third] = stage.aggregators().await;
     stage.block(&[second, third], []);
     stage.save_some().await;
 
-    // The next can keep no watermark, and would take that for an outage of the whole group.
+    // The next can commit nothing, and would take that for an outage of the whole group.
     let [leader, second, third] = stage.aggregators().await;
     stage.block(&[second, third], []);
     stage.block(&[leader], addresses());
     witnesses.iter().for_each(|witness| witness.restart().unwrap());
-    eventually("another leader", async || {
-        ensure!(stage.aggregators().await[0].node() != leader.node(), "the same machine leads");
+    eventually("another writer", async || {
+        stage.save_some().await;
+        ensure!(stage.aggregators().await[0].node() != leader.node(), "the same machine writes");
         Ok(())
     })
     .await;
@@ -354,56 +284,37 @@ async fn f13_a_leader_that_cannot_reach_the_witnesses_makes_way_for_one_that_can
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f13_an_address_that_leads_to_another_group_after_a_power_cut_loses_no_slot() {
+async fn f13_an_address_that_leads_to_another_node_makes_no_store_count_twice_and_loses_no_slot() {
     let stage = Stage::start().await;
-    let mut survey = Survey::of(stage.cluster.deployment()).await.unwrap();
-    survey.add_group(&[], Weight::default()).await.unwrap();
-    stage.cluster.follow_topology().unwrap().into_iter().for_each(|process| process.start().unwrap());
-    eventually("an offer of both groups", async || {
-        let log = stage.log().await?;
-        ensure!(log.current_offer(slot(1)).context("there is none")?.keys().len() == 2, "it has one key");
-        Ok(())
-    })
-    .await;
-    stage.recover().await;
-    stage.look_again(1).await;
     stage.save_some().await;
-    cut_power(stage.all(Role::Aggregator));
-    stage.recover().await;
-    stage.save_some().await;
+    let [a, b, c] = stage.aggregators().await;
+    let main = |it: &Process| it.node().address(Service::Main);
+    stage.divert(&[a], [b, c].map(|meant| (main(meant), main(a))));
+    cut_power([b, c]);
+    let upload = stage.seal().await;
+    assert_no_receipt(&stage, &upload).await;
 
-    let [meant, reached] = [0, 1].map(|group| {
-        stage.all(Role::Aggregator).into_iter().find(|it| it.node().group == Some(GroupId(group))).unwrap()
-    });
-    let (front, main) = (stage.all(Role::Front)[0], |it: &Process| it.node().address(Service::Main));
-    let moves = stage.cluster.deployment().machine(&front.node().machine).path().join(transport::MOVES_FILE);
-    fs::write(&moves, format!("{} {}\n", main(meant), main(reached))).unwrap();
-    meant.kill();
-    eventually("the front to reach the wrong group", async || {
-        ensure!(fs::read_to_string(front.log_path())?.contains("a replica of group 1, not of group 0"));
-        Ok(())
-    })
-    .await;
-    fs::write(&moves, "").unwrap();
-    reached.kill();
+    stage.block(&[a], []);
+    // A connection that is open would go on leading to the wrong place.
+    a.kill();
     stage.recover().await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
     stage.go_to(4).await;
     stage.assert_whole(1).await;
 }
 
-/// Two witnesses are down while the uploads are sent. Of the two that hold the watermark, one loses it and one is silent.
+/// Two witnesses are down while the uploads are sent. Of the two that hold the vote, one loses it and one is silent.
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_no_release_is_short_though_all_four_witnesses_fail_in_turn() {
     let stage = Stage::start().await;
     let witnesses = stage.all(Role::Witness);
-    until_each_has_a_register(&witnesses).await;
     cut_power(witnesses[..2].to_vec());
     snapshot(&stage, "empty");
     stage.tap.set(Link::Cut);
     join_all((0..10).map(async |_| stage.send(&stage.seal().await).await)).await;
     cut_power(stage.all(Role::Aggregator));
     stage.tap.set(Link::Open);
-    forget_watermarks(&witnesses[2..3]);
+    forget_registers(&witnesses[2..3]);
     witnesses[3].pause();
     restore(&stage, Role::Aggregator, "empty");
     stage.go_to(2).await;
@@ -415,7 +326,7 @@ async fn f13_no_release_is_short_though_all_four_witnesses_fail_in_turn() {
     stage.assert_whole(2).await;
 }
 
-/// Three witnesses hold the watermark. Two of those lose it, and the third is silent when the group comes back.
+/// Three witnesses hold the vote. Two of those lose it, and the third is silent when the group comes back.
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_a_group_that_finds_two_empty_registers_waits_for_the_fourth_witness() {
     let stage = Stage::start().await;
@@ -424,19 +335,15 @@ async fn f13_a_group_that_finds_two_empty_registers_waits_for_the_fourth_witness
     cut_power(witnesses[..1].to_vec());
     snapshot(&stage, "earlier");
     save_some_unseen_by_the_ledger(&stage).await;
-    forget_watermarks(&witnesses[1..3]);
+    forget_registers(&witnesses[1..3]);
     witnesses[3].pause();
     cut_power(stage.all(Role::Front));
     restore(&stage, Role::Aggregator, "earlier");
     let upload = stage.seal().await;
     // A second cold start must not take what the first one wrote for evidence.
     for _ in 0..2 {
-        stage.until_waiting_for(stage.all(Role::Aggregator), "the witnesses").await;
-        let began = Instant::now();
-        while began.elapsed() < WATCH_FOR {
-            assert_eq!(stage.send(&upload).await, None);
-            sleep(Duration::from_millis(100)).await;
-        }
+        stage.until_waiting_for(stage.all(Role::Aggregator), "the keepers").await;
+        assert_no_receipt(&stage, &upload).await;
         cut_power(stage.all(Role::Aggregator));
         stage.all(Role::Aggregator).iter().for_each(|process| process.start().unwrap());
     }
@@ -455,105 +362,28 @@ async fn f13_a_stranger_that_knows_of_no_register_does_not_pass_for_the_fourth_w
     cut_power(witnesses[..1].to_vec());
     snapshot(&stage, "earlier");
     save_some_unseen_by_the_ledger(&stage).await;
-    forget_watermarks(&witnesses[1..3]);
+    forget_registers(&witnesses[1..3]);
     let stranger = transport::listen("127.0.0.1:0").await.unwrap();
-    let moved =
-        format!("{} {}\n", witnesses[3].node().address(Service::Main), stranger.local_addr().unwrap());
-    for process in stage.all(Role::Aggregator) {
-        let folder = stage.cluster.deployment().machine(&process.node().machine);
-        fs::write(folder.path().join(transport::MOVES_FILE), &moved).unwrap();
-    }
+    let callers = [stage.all(Role::Aggregator), witnesses[..3].to_vec()].concat();
+    stage.divert(
+        &callers,
+        [(witnesses[3].node().address(Service::Main), stranger.local_addr().unwrap().to_string())],
+    );
     let identity = stage.cluster.deployment().identity(witnesses[3].node()).unwrap();
     tokio::spawn(transport::serve_as(stranger, identity, axum::Router::new()));
-    assert_a_restore_waits_for_the_fourth_witness(&stage).await;
-}
-
-/// The same, but the two come back while a replica runs that was frozen during those uploads.
-#[tokio::test(flavor = "multi_thread")]
-async fn f13_a_replica_that_is_behind_does_not_refill_empty_registers_with_an_old_watermark() {
-    let stage = Stage::start().await;
-    let witnesses = stage.all(Role::Witness);
-    stage.save_some().await;
-    cut_power(witnesses[..1].to_vec());
-    snapshot(&stage, "earlier");
-    let [leader, second, behind] = stage.aggregators().await;
-    behind.pause();
-    stage.until_two_vote([leader, second]).await;
-    stage.tap.set(Link::Cut);
-    stage.save_some().await;
-    cut_power([leader, second]);
-    forget_watermarks(&witnesses[1..3]);
-    // All four answer, so nothing but its own group can tell it that it is behind.
-    witnesses[..3].iter().for_each(|witness| witness.start().unwrap());
-    behind.resume();
-    sleep(WATCH_FOR).await;
-    behind.kill();
-    stage.tap.set(Link::Open);
-    stage.block(&stage.all(Role::Aggregator), Some(witnesses[3].node().address(Service::Main)));
-    assert_a_restore_waits_for_the_fourth_witness(&stage).await;
-}
-
-/// The same, but the writes with which the group had once refilled the two arrive again, the latest first. One gets them while its
-/// register is empty, and the other when the restored group has asked what it holds.
-#[tokio::test(flavor = "multi_thread")]
-async fn f13_a_late_write_does_not_refill_an_empty_register_with_an_old_watermark() {
-    let stage = Stage::start().await;
-    let (aggregators, witnesses) = (stage.all(Role::Aggregator), stage.all(Role::Witness));
-    stage.save_some().await;
-    until_each_has_a_register(&witnesses).await;
-    let (mut moves, mut recordings) = (String::new(), Vec::new());
-    for witness in &witnesses[1..3] {
-        let (address, writes) = (witness.node().address(Service::Main), Arc::new(Mutex::new(Vec::new())));
-        let listener = transport::listen("127.0.0.1:0").await.unwrap();
-        moves += &format!("{address} {}\n", listener.local_addr().unwrap());
-        recordings.push(writes.clone());
-        let identity = stage.cluster.deployment().identity(witness.node()).unwrap();
-        let client = identity.client();
-        let relay = async move |body: Bytes| {
-            writes.lock().unwrap().push(body.clone());
-            let answer = client.call(Method::POST, &address, "/watermark", body, PATIENCE).await;
-            let answer = answer.map_err(|error| Problem::unavailable("no_witness", error))?;
-            Ok::<_, Problem>((answer.status, answer.body))
-        };
-        tokio::spawn(transport::serve_as(listener, identity, axum::Router::new().fallback(relay)));
-    }
-    for process in &aggregators {
-        let folder = stage.cluster.deployment().machine(&process.node().machine);
-        fs::write(folder.path().join(transport::MOVES_FILE), &moves).unwrap();
-    }
-    forget_watermarks(&witnesses[1..3]);
-    stage.recover().await;
-    stage.save_some().await;
-    cut_power(witnesses[..1].to_vec());
-    stage.save_some().await;
-    let late: Vec<Vec<Bytes>> = recordings.iter().map(|writes| writes.lock().unwrap().clone()).collect();
-    snapshot(&stage, "earlier");
-    save_some_unseen_by_the_ledger(&stage).await;
-    forget_watermarks(&witnesses[1..3]);
-    witnesses[1..3].iter().for_each(|witness| witness.start().unwrap());
-
-    let deliver = async |witness: &Process, writes: &[Bytes]| {
-        let (client, address) = (
-            stage.cluster.deployment().identity(witness.node()).unwrap().client(),
-            witness.node().address(Service::Main),
-        );
-        for write in writes.iter().rev() {
-            eventually("the witness to answer", async || {
-                let answer =
-                    client.call(Method::POST, &address, "/watermark", write.clone(), PATIENCE).await?;
-                ensure!(!answer.status.is_server_error(), "it is starting");
-                Ok(())
-            })
-            .await;
-        }
-    };
-    deliver(witnesses[1], &late[0]).await;
-    stage.block(&aggregators, Some(witnesses[3].node().address(Service::Main)));
     cut_power(stage.all(Role::Front));
     restore(&stage, Role::Aggregator, "earlier");
-    until_each_has_a_register(&witnesses).await;
-    deliver(witnesses[2], &late[1]).await;
-    assert_it_waits_for_the_fourth_witness(&stage).await;
+    let upload = stage.seal().await;
+    stage.until_waiting_for(stage.all(Role::Aggregator), "the keepers").await;
+    assert_no_receipt(&stage, &upload).await;
+
+    // A connection that is open would go on leading to the wrong place.
+    cut_power(callers.clone());
+    stage.block(&callers, None);
+    stage.cluster.start_all().unwrap();
+    stage.deliver(&upload).await;
+    stage.go_to(3).await;
+    assert_lost(&stage, 1).await;
 }
 
 /// Two witnesses lose their disks while the group runs, and the fourth cannot say whether another copy has taken over.
@@ -564,9 +394,9 @@ async fn f13_a_running_group_refills_two_empty_registers_only_when_it_has_heard_
     stage.save_some().await;
     let upload = stage.seal().await;
     cut_power(witnesses[3..].to_vec());
-    forget_watermarks(&witnesses[1..3]);
+    forget_registers(&witnesses[1..3]);
     witnesses[1..3].iter().for_each(|witness| witness.start().unwrap());
-    stage.until_waiting_for(stage.all(Role::Aggregator), "its register is empty").await;
+    stage.until_waiting_for(stage.all(Role::Aggregator), "it has not caught up").await;
     assert_eq!(stage.send(&upload).await, None);
 
     stage.recover().await;
@@ -574,83 +404,22 @@ async fn f13_a_running_group_refills_two_empty_registers_only_when_it_has_heard_
     // One that is emptied while another is down stops nothing.
     cut_power(witnesses[3..].to_vec());
     stage.save_some().await;
-    forget_watermarks(&witnesses[..1]);
+    forget_registers(&witnesses[..1]);
     witnesses[0].start().unwrap();
     stage.save_some().await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
 
-/// To the group, the fourth witness answers as one that is not Tally's own program. Two others have lost their disks.
-#[tokio::test(flavor = "multi_thread")]
-async fn f13_a_group_does_not_wait_for_a_witness_whose_address_is_none() {
-    let stage = Stage::start().await;
-    let (aggregators, witnesses) = (stage.all(Role::Aggregator), stage.all(Role::Witness));
-    stage.save_some().await;
-    cut_power(aggregators.clone());
-    forget_watermarks(&witnesses[1..3]);
-    let stranger = transport::listen("127.0.0.1:0").await.unwrap();
-    let set_address = |address: &str| {
-        for process in &aggregators {
-            let folder = stage.cluster.deployment().machine(&process.node().machine);
-            let path = folder.path().join("aggregator-host.json");
-            let mut host: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-            host["witnesses"][&witnesses[3].node().machine] = address.into();
-            fs::write(path, host.to_string()).unwrap();
-        }
-    };
-    set_address(&stranger.local_addr().unwrap().to_string());
-    let identity = stage.cluster.deployment().identity(witnesses[3].node()).unwrap();
-    tokio::spawn(transport::serve_as(stranger, identity, axum::Router::new()));
-    stage.cluster.start_all().unwrap();
-    stage.until_waiting_for(aggregators.clone(), &witnesses[3].node().machine).await;
-
-    set_address("none");
-    cut_power(aggregators.clone());
-    stage.recover().await;
-    stage.save_some().await;
-    stage.go_to(3).await;
-    stage.assert_whole(1).await;
-}
-
-/// Restores the aggregators to "earlier". They cannot reach the one witness that knows better, until their way is opened again.
-async fn assert_a_restore_waits_for_the_fourth_witness(stage: &Stage) {
-    cut_power(stage.all(Role::Front));
-    restore(stage, Role::Aggregator, "earlier");
-    assert_it_waits_for_the_fourth_witness(stage).await;
-}
-
-async fn assert_it_waits_for_the_fourth_witness(stage: &Stage) {
-    let upload = stage.seal().await;
-    eventually("the group to wait for the witnesses", async || {
-        assert_eq!(stage.send(&upload).await, None, "a receipt was given");
-        let leader = stage.cluster.leader(Some(GroupId(0))).await.context("it has no leader")?;
-        let status = stage.cluster.status(leader).await?;
-        ensure!(status.waiting_for().is_some_and(|it| it.contains("the witnesses")), "it does not say so");
-        Ok(())
-    })
-    .await;
-    let began = Instant::now();
-    while began.elapsed() < WATCH_FOR {
-        assert_eq!(stage.send(&upload).await, None, "a receipt was given");
-        sleep(Duration::from_millis(100)).await;
-    }
-    // A connection that is open would go on leading to the wrong place.
-    cut_power(stage.all(Role::Aggregator));
-    stage.block(&stage.all(Role::Aggregator), None);
-    stage.cluster.start_all().unwrap();
-    stage.deliver(&upload).await;
-    stage.go_to(3).await;
-    assert_lost(stage, 1).await;
-}
-
 /// The group then sees just what it would after a power cut, which must lose nothing.
 #[tokio::test(flavor = "multi_thread")]
 async fn k22c_a_release_is_unverified_if_every_witness_that_knew_of_it_has_forgotten() {
     let stage = Stage::start().await;
+    // First, since any record of a later segment or batch would give the rollback away.
+    stage.tap.set(Link::Cut);
     snapshot(&stage, "empty");
     save_some_unseen_by_the_ledger(&stage).await;
-    forget_watermarks(&stage.all(Role::Witness));
+    forget_registers(&stage.all(Role::Witness));
     cut_power(stage.all(Role::Front));
     restore(&stage, Role::Aggregator, "empty");
     stage.deliver(&stage.seal().await).await;
@@ -665,7 +434,7 @@ async fn k22c_a_release_is_unverified_if_two_witnesses_go_back_and_the_third_is_
     let witnesses = stage.all(Role::Witness);
     stage.save_some().await;
     cut_power(witnesses[..1].to_vec());
-    let registers = |witness: &Process| witness.data_folder().join("watermarks");
+    let registers = |witness: &Process| witness.data_folder().join("registers");
     let backup = |witness: &Process| witness.data_folder().with_file_name("earlier");
     for witness in &witnesses[1..3] {
         witness.kill();
@@ -673,9 +442,10 @@ async fn k22c_a_release_is_unverified_if_two_witnesses_go_back_and_the_third_is_
         witness.start().unwrap();
     }
     stage.save_some().await;
+    stage.tap.set(Link::Cut);
     snapshot(&stage, "earlier");
     save_some_unseen_by_the_ledger(&stage).await;
-    forget_watermarks(&witnesses[1..3]);
+    forget_registers(&witnesses[1..3]);
     witnesses[1..3].iter().for_each(|witness| copy(&backup(witness), &registers(witness)));
     witnesses[3].pause();
     cut_power(stage.all(Role::Front));
@@ -719,7 +489,7 @@ async fn f13_a_power_cut_loses_nothing_with_one_witness_emptied_and_another_sile
     witnesses[0].start().unwrap();
     witnesses[0].pause();
     cut_power(stage.all(Role::Aggregator));
-    forget_watermarks(&witnesses[1..2]);
+    forget_registers(&witnesses[1..2]);
     stage.cluster.start_all().unwrap();
     stage.save_some().await;
     stage.go_to(3).await;
@@ -727,7 +497,7 @@ async fn f13_a_power_cut_loses_nothing_with_one_witness_emptied_and_another_sile
 }
 
 /// Backs up the aggregators without a restart, which would by itself leave a trace at three witnesses.
-fn snapshot(stage: &Stage, name: &str) {
+pub fn snapshot(stage: &Stage, name: &str) {
     let aggregators = stage.all(Role::Aggregator);
     aggregators.iter().for_each(|process| process.pause());
     for disk in aggregators.iter().map(|process| process.data_folder()) {
@@ -738,36 +508,47 @@ fn snapshot(stage: &Stage, name: &str) {
     aggregators.iter().for_each(|process| process.resume());
 }
 
-/// Leaves the aggregators killed. The ledger gets no watermark meanwhile, so only witnesses can know of these uploads.
-async fn save_some_unseen_by_the_ledger(stage: &Stage) {
+/// Leaves the aggregators killed. The ledger gets no mark meanwhile, so only witnesses can know of these uploads.
+pub async fn save_some_unseen_by_the_ledger(stage: &Stage) {
     stage.tap.set(Link::Cut);
     stage.save_some().await;
     cut_power(stage.all(Role::Aggregator));
     stage.tap.set(Link::Open);
 }
 
-/// A witness that is stopped before the group's first write is like one that has lost its disk.
-async fn until_each_has_a_register(witnesses: &[&Process]) {
-    eventually("a register at every witness", async || {
-        for witness in witnesses {
-            let mut files = fs::read_dir(witness.data_folder().join("watermarks"))?.flatten();
-            ensure!(files.any(|file| file.file_name().to_string_lossy().ends_with("-0")), "one has none");
-        }
-        Ok(())
-    })
-    .await;
-}
-
-/// Kills the witnesses, and deletes their registers.
-pub fn forget_watermarks(witnesses: &[&Process]) {
+/// Kills the witnesses, and deletes their keepers' registers.
+pub fn forget_registers(witnesses: &[&Process]) {
     cut_power(witnesses.to_vec());
-    witnesses.iter().for_each(|it| fs::remove_dir_all(it.data_folder().join("watermarks")).unwrap());
+    witnesses.iter().for_each(|it| fs::remove_file(it.data_folder().join("registers")).unwrap());
 }
 
-async fn assert_lost(stage: &Stage, hour: u32) {
+pub async fn assert_lost(stage: &Stage, hour: u32) {
     if stage.release(stage.hourly, hours(hour, 1)).await != Err("lost".into()) {
         let (counted, saved) =
             (stage.counted(stage.hourly, hours(hour, 1)).await, stage.acknowledged(hours(hour, 1)));
         panic!("hour {hour} was released with {} of {} acknowledged uploads", counted.len(), saved.len());
     }
+}
+
+async fn assert_no_receipt(stage: &Stage, upload: &Upload) {
+    let began = Instant::now();
+    while began.elapsed() < WATCH_FOR {
+        assert_eq!(stage.send(upload).await, None, "a receipt was given");
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Restores the nodes while every keeper forgets its votes, and waits until the segments that were open are sealed. One that is
+/// lost may have held any hour up to its seal, so the clock must not leap before then.
+pub async fn restore_while_keepers_forget(stage: &Stage, backup: &str) {
+    cut_power(stage.all(Role::Aggregator));
+    let opened = eventually("the log", async || stage.segments().await).await.iter().count();
+    forget_registers(&stage.all(Role::Witness));
+    restore(stage, Role::Aggregator, backup);
+    eventually("the seals", async || {
+        ensure!(stage.segments().await?.iter().take(opened).all(|it| it.seal().is_some()), "one is missing");
+        Ok(())
+    })
+    .await;
+    stage.recover().await;
 }

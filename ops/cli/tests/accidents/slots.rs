@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     stage::{GRACE, PATIENCE, Stage, Upload, cut_power, eventually, hours, job, slot},
-    tap::{Link, delaying, losing_batches},
+    tap::{Link, Moment, Step, delaying, losing_batches},
 };
 
 /// Twice what a group waits before it closes a slot that is due.
@@ -41,6 +41,25 @@ async fn f4_uploads_that_race_a_close_are_counted_or_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn f4_a_retry_gets_no_verdict_between_the_seals_and_the_close() {
+    let stage = Stage::start().await;
+    let (saved, unsent) = (stage.save_some().await.remove(0), stage.seal().await);
+    stage.tap.set(Link::CutAt(Moment::Before(Step::LogClose), slot(1)));
+    stage.set_clock(3);
+    eventually("the close", async || stage.tap.is_cut().then_some(()).ok_or("it has not come")).await;
+    for _ in 0..5 {
+        assert_eq!((stage.send(&saved).await, stage.send(&unsent).await), (None, None));
+    }
+
+    stage.tap.set(Link::Open);
+    assert_eq!(
+        (stage.deliver(&saved).await, stage.deliver(&unsent).await),
+        (Verdict::Saved, Verdict::Refused)
+    );
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn f5_an_upload_for_an_offer_that_the_group_has_not_seen_waits_and_then_counts_for_every_job() {
     let stage = Stage::start().await;
     stage.tap.set(Link::Cut);
@@ -60,7 +79,10 @@ async fn f5_an_upload_for_an_offer_that_the_group_has_not_seen_waits_and_then_co
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f5_a_slot_keeps_its_grace_while_its_group_refuses_uploads_for_an_offer_that_it_has_not_seen() {
-    let stage = Stage::with_grace().await;
+    miss_an_offer_for_hours(Stage::with_grace().await).await;
+}
+
+pub async fn miss_an_offer_for_hours(stage: Stage) {
     let under_the_old_offer = stage.save_some().await.remove(0);
     stage.tap.set(Link::Cut);
     stage.publish(&job(2, 8, 2)).await;
@@ -91,13 +113,16 @@ async fn f5_a_slot_keeps_its_grace_while_its_group_refuses_uploads_for_an_offer_
 /// The ledger reaches every witness, so time passes. The group reaches only two.
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_a_slot_keeps_its_grace_while_its_group_waits_for_a_third_witness_after_a_cold_start() {
-    let stage = Stage::with_grace().await;
+    restart_out_of_reach_of_two_witnesses(Stage::with_grace().await, "the keepers").await;
+}
+
+pub async fn restart_out_of_reach_of_two_witnesses(stage: Stage, awaited: &str) {
     let (upload, aggregators) = (stage.seal().await, stage.all(Role::Aggregator));
     cut_power(aggregators.clone());
     stage
         .block(&aggregators, stage.all(Role::Witness)[..2].iter().map(|it| it.node().address(Service::Main)));
     stage.cluster.start_all().unwrap();
-    stage.until_waiting_for(aggregators.clone(), "the witnesses").await;
+    stage.until_waiting_for(aggregators.clone(), awaited).await;
     stage.go_to(4).await;
     eventually("the group to learn the time", async || {
         let status = stage.cluster.status(stage.aggregators().await[0]).await?;
@@ -115,7 +140,7 @@ async fn f13_a_slot_keeps_its_grace_while_its_group_waits_for_a_third_witness_af
 
     sleep(BEYOND_GRACE).await;
 
-    // The phone tries again only some time after the group has taken over its register.
+    // The phone tries again only some time after the group has reached them again.
     stage.block(&aggregators, []);
     assert_eq!(stage.deliver(&stage.seal().await).await, Verdict::Saved);
     sleep(OUTAGE).await;
@@ -200,7 +225,7 @@ async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_t
     stage.save_some().await;
 
     // Each hour is due after one hour in service, and no later.
-    stage.set_time(stage.log().await.unwrap().position().time() + GRACE_SECONDS);
+    stage.set_time(eventually("the log", async || stage.log().await).await.position().time() + GRACE_SECONDS);
     stage.assert_whole(1).await;
     stage.set_clock(6);
     stage.assert_whole(4).await;
@@ -231,19 +256,18 @@ async fn a_slot_keeps_its_grace_although_its_group_restarts_in_the_middle_of_an_
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
 }
 
-/// The witnesses answer before a call to them is given up, but after a receipt has stopped waiting.
+/// The witnesses answer before a call to them is given up, which takes up to 20 s, but after a receipt has stopped waiting, at 6 s.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slot_keeps_its_grace_while_two_witnesses_answer_too_slowly_for_any_receipt() {
-    let (is_an_outage, delay) = (Duration::from_secs(10), Duration::from_millis(4300));
+    let (is_an_outage, delay) = (Duration::from_secs(10), Duration::from_secs(7));
     let stage = Stage::with_grace().await;
     stage.save_some().await;
     let (upload, late, aggregators) = (stage.seal().await, stage.seal().await, stage.all(Role::Aggregator));
     let (witnesses, delays) = (stage.all(Role::Witness)[..2].to_vec(), watch::Sender::new(delay));
     let addresses = witnesses.iter().map(|witness| witness.node().address(Service::Main));
-    let identity = |at: &str| stage.cluster.deployment().identity_at(at).unwrap();
     stage.divert(
         &aggregators,
-        addresses.map(|it| (it.clone(), delaying(it.clone(), identity(&it), delays.subscribe()))),
+        addresses.map(|it| (it.clone(), delaying(it.clone(), stage.identity_at(&it), delays.subscribe()))),
     );
     // So that they are dialled again.
     witnesses.iter().for_each(|witness| witness.restart().unwrap());
@@ -321,8 +345,8 @@ async fn a_slot_has_its_grace_after_an_outage_of_the_ledger_although_its_replica
     stage.set_clock(4);
     for replica in stage.all(Role::Aggregator).repeat(2) {
         replica.restart().unwrap();
-        eventually("the replica to vote again", async || {
-            ensure!(stage.cluster.status(replica).await?.replica.is_some_and(|it| it.is_serving()));
+        eventually("the node to serve again", async || {
+            ensure!(stage.cluster.status(replica).await?.waiting_for().is_none());
             Ok(())
         })
         .await;
@@ -344,10 +368,10 @@ async fn a_slot_keeps_its_grace_while_reminders_pass_and_batches_get_no_answer()
     let stage = Stage::with_grace().await;
     let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
     let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
-    let identity = |at: &str| stage.cluster.deployment().identity_at(at).unwrap();
     stage.divert(
         &fronts,
-        addresses.map(|it| (it.clone(), losing_batches(it.clone(), identity(&it), loses.subscribe()))),
+        addresses
+            .map(|it| (it.clone(), losing_batches(it.clone(), stage.identity_at(&it), loses.subscribe()))),
     );
     // So that they dial again.
     fronts.iter().for_each(|front| front.restart().unwrap());
@@ -383,11 +407,8 @@ async fn a_slot_keeps_its_grace_while_every_answer_to_a_front_is_late() {
     let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
     let delay = watch::Sender::new(Duration::ZERO);
     let link = |to: String| {
-        let identity = stage.cluster.deployment().identity_at(&to).unwrap();
-        (
-            to.clone(),
-            losing_batches(delaying(to, identity.clone(), delay.subscribe()), identity, loses.subscribe()),
-        )
+        let delayed = delaying(to.clone(), stage.identity_at(&to), delay.subscribe());
+        (to.clone(), losing_batches(delayed, stage.identity_at(&to), loses.subscribe()))
     };
     let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
     stage.divert(&fronts, addresses.map(link));
@@ -415,10 +436,10 @@ async fn a_front_whose_batches_get_no_answer_stops_drawing_phones() {
     let stage = Stage::start().await;
     let (fronts, loses) = (stage.all(Role::Front), watch::Sender::new(false));
     let addresses = stage.all(Role::Aggregator).into_iter().map(|it| it.node().address(Service::Main));
-    let identity = |at: &str| stage.cluster.deployment().identity_at(at).unwrap();
     stage.divert(
         &fronts,
-        addresses.map(|it| (it.clone(), losing_batches(it.clone(), identity(&it), loses.subscribe()))),
+        addresses
+            .map(|it| (it.clone(), losing_batches(it.clone(), stage.identity_at(&it), loses.subscribe()))),
     );
     fronts[0].restart().unwrap();
     let upload = stage.save_some().await.remove(0);
@@ -473,9 +494,5 @@ async fn status_fails_while_a_group_is_cut_off_from_the_ledger_although_no_relea
     let stage = Stage::start().await;
     stage.tap.set(Link::Cut);
     stage.go_to(2).await;
-    crate::stage::eventually("the cause", async || {
-        let said = stage.tally("status").err().unwrap_or_default();
-        if said.contains("TallyGroupBehind") { Ok(()) } else { Err(said) }
-    })
-    .await;
+    stage.until_status_fails_with("TallyGroupBehind").await;
 }

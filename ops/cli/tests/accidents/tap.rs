@@ -17,7 +17,7 @@ use transport::{Bytes, Identity, Method, Problem, read_body};
 
 use crate::stage::PATIENCE;
 
-/// What a leader asks of the ledger on the way to a release.
+/// What an aggregator asks of the ledger on the way to a release.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     LogClose,
@@ -25,7 +25,7 @@ pub enum Step {
     StoreNumbers,
 }
 
-/// When the link is cut. Either way, the leader gets no answer.
+/// When the link is cut. Either way, the aggregator gets no answer.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Moment {
     Before(Step),
@@ -50,13 +50,15 @@ impl Link {
 #[derive(Default)]
 pub struct Tap {
     link: Mutex<Link>,
-    /// The hash of every set of numbers that an aggregator has tried to log or store, with its first slot.
+    /// The aggregator whose request brought the moment of the last cut.
+    cut_by: Mutex<String>,
+    /// The hash of every set of numbers that an aggregator has revealed, with its first slot.
     numbers: Mutex<BTreeSet<(Slot, Hash)>>,
 }
 
 impl Tap {
-    /// Serves the ledger replica at `ledger` on a new port, and returns its address.
-    pub fn before(self: &Arc<Self>, ledger: String, identity: Identity) -> String {
+    /// Serves the ledger replica at `ledger` to `caller` on a new port, and returns its address.
+    pub fn before(self: &Arc<Self>, ledger: String, caller: String, identity: Identity) -> String {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let (address, tap) = (listener.local_addr().unwrap().to_string(), self.clone());
@@ -66,7 +68,7 @@ impl Tap {
             let is_no_step =
                 head.uri.path() == ledger_client::SEGMENTS_PATH || head.uri.path().starts_with("/store/");
             let steps = if is_no_step { Vec::new() } else { tap.steps(&head.method, &body) };
-            tap.pass(&steps, Moment::Before)?;
+            tap.pass(&caller, &steps, Moment::Before)?;
             // A node goes on as soon as the log shows its entry, though its call has failed or has no answer yet. So the call
             // outlives its caller, and one that is to bring the cut is repeated until the ledger confirms it.
             let forward = async move {
@@ -75,7 +77,7 @@ impl Tap {
                         client.send(&ledger, Request::from_parts(head.clone(), body.clone()), PATIENCE);
                     let answer = answer.await.map_err(|error| Problem::unavailable("no_ledger", error));
                     match answer.and_then(|answer| answer.ok()) {
-                        Ok(answer) => return tap.pass(&steps, Moment::After).map(|()| answer.body),
+                        Ok(answer) => return tap.pass(&caller, &steps, Moment::After).map(|()| answer.body),
                         Err(why) if !tap.link.lock().unwrap().awaits(&steps, Moment::After) => {
                             return Err(why);
                         }
@@ -101,6 +103,10 @@ impl Tap {
         *self.link.lock().unwrap() == Link::Cut
     }
 
+    pub fn cut_by(&self) -> String {
+        self.cut_by.lock().unwrap().clone()
+    }
+
     pub fn numbers_for(&self, slot: Slot) -> Vec<Hash> {
         self.numbers
             .lock()
@@ -111,10 +117,11 @@ impl Tap {
             .collect()
     }
 
-    fn pass(&self, steps: &[(Step, Slot)], moment: fn(Step) -> Moment) -> Result<(), Problem> {
+    fn pass(&self, caller: &str, steps: &[(Step, Slot)], moment: fn(Step) -> Moment) -> Result<(), Problem> {
         let mut link = self.link.lock().unwrap();
         if link.awaits(steps, moment) {
             *link = Link::Cut;
+            caller.clone_into(&mut self.cut_by.lock().unwrap());
         }
         if *link == Link::Cut { Err(Problem::unavailable("cut", "the link is cut")) } else { Ok(()) }
     }
@@ -133,7 +140,6 @@ impl Tap {
                         steps.extend(close.slots.iter().map(|slot| (Step::LogClose, slot)))
                     }
                     Entry::Release(release) => {
-                        numbers.insert((release.slots.start, release.numbers));
                         steps.push((Step::LogRelease, release.slots.start));
                     }
                     Entry::Watermark(_) | Entry::Nonce(_) => {}
@@ -155,7 +161,8 @@ pub fn delaying(address: String, identity: Identity, delay: watch::Receiver<Dura
         let answer = client.send(&address, Request::from_parts(head, body), PATIENCE).await;
         let delay = *delay.borrow();
         tokio::time::sleep(delay).await;
-        answer.map_err(|error| Problem::unavailable("no_answer", error))?.ok().map(|answer| answer.body)
+        let answer = answer.map_err(|error| Problem::unavailable("no_answer", error))?;
+        Ok::<_, Problem>((answer.status, answer.headers, answer.body))
     };
     tokio::spawn(transport::serve_as(
         TcpListener::from_std(listener).unwrap(),
@@ -167,12 +174,22 @@ pub fn delaying(address: String, identity: Identity, delay: watch::Receiver<Dura
 
 /// Stands before the aggregator at `address`, and returns its own. While `loses` says so, batches of uploads get no answer.
 pub fn losing_batches(address: String, identity: Identity, loses: watch::Receiver<bool>) -> String {
+    losing(protocol::service::UPLOADS_PATH, address, identity, loses)
+}
+
+/// The same before any server, for the requests to `path`.
+pub fn losing(
+    path: &'static str,
+    address: String,
+    identity: Identity,
+    loses: watch::Receiver<bool>,
+) -> String {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
     let (ours, client) = (listener.local_addr().unwrap().to_string(), identity.client());
     let relay = async move |head: Parts, body: Body| {
         let body = read_body(body, 1 << 20, PATIENCE).await?;
-        if head.uri.path() == protocol::service::UPLOADS_PATH && *loses.borrow() {
+        if head.uri.path() == path && *loses.borrow() {
             std::future::pending::<()>().await;
         }
         let answer = client.send(&address, Request::from_parts(head, body), PATIENCE).await;

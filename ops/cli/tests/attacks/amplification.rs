@@ -14,7 +14,8 @@ use crate::{
 };
 
 /// Logs models whose entries are near the longest, 4 MB in all, and waits for the front to offer the newest.
-fn offer_long_entries(operator: &Operator) {
+/// Returns a size that its log has reached.
+fn offer_long_entries(operator: &Operator) -> u64 {
     let model =
         |version| Entry::Model(Model { version, files: [("x".repeat(64_000), Hash::of(b"x"))].into() });
     operator.store_blob("x");
@@ -23,6 +24,7 @@ fn offer_long_entries(operator: &Operator) {
     let log = operator.log();
     operator.group().follow(&log);
     find("the front", || operator.front(&Request::get(format!("/v1/view/{}", log.checkpoint.size), 0)));
+    log.checkpoint.size
 }
 
 /// The gateway must copy and encrypt each answer whole, whether or not the caller ever takes it.
@@ -78,8 +80,7 @@ fn no_read_at_the_relay_reaches_the_front() {
 #[test]
 fn the_logs_entries_are_not_copied_for_each_caller() {
     let operator = with_relay(1).start();
-    offer_long_entries(&operator);
-    let (deployment, size) = (operator.cluster.deployment(), operator.log().checkpoint.size);
+    let (deployment, size) = (operator.cluster.deployment(), offer_long_entries(&operator));
     let front = operator.cluster.with_role(Role::Front).next().unwrap();
     let before = front.usage().peak_rss_bytes;
     let flood = async {

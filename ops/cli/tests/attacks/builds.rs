@@ -1,6 +1,7 @@
 //! Getting a secret to a program other than the logged one.
 
 use std::{
+    fs,
     io::{self, Read},
     sync::Arc,
 };
@@ -8,12 +9,12 @@ use std::{
 use aggregator::api::PartialId;
 use attest::{Peers, RaTls};
 use deployment::{Service, Shape};
-use enclave_host::peers::{Pass, Peer, Wanted};
+use enclave_host::peers::{KeyErrand, Pass, Peer, Wanted};
 use platform::Seed;
 use protocol::service::{KeyRequest, Outcome};
 use protocol::{
-    Entry, GroupId, Hash, Key, KeyTerms, Offer, PublicKey, Slots, Subject, Trust, Upload, UploadSecret,
-    chip_id, encode,
+    Entry, Hash, Key, KeyTerms, Offer, PublicKey, Slots, Subject, Trust, Upload, UploadSecret, chip_id,
+    encode,
 };
 use rustls::{
     ClientConfig, ClientConnection, SignatureScheme, StreamOwned,
@@ -29,11 +30,26 @@ use crate::toolkit::{jobs::*, *};
 fn a1_a_build_altered_in_one_byte_is_refused_by_phones_and_peers_and_cannot_unseal() {
     let operator = Operator::start();
     let (altered, build) = operator.altered_binary();
-    let key = run_impostors(
+    let mole = &operator.group().replicas[2];
+    let install = |binary: &std::path::Path, [from, to]: [Hash; 2]| {
+        let keyring = |build| mole.process.data_folder().join(format!("keyring-{build}"));
+        mole.set_binary(binary);
+        fs::rename(keyring(from), keyring(to)).unwrap();
+    };
+    let key = run_impostor(&operator, |genuine| Launch { binary: altered.clone(), ..genuine });
+    let (ours, his) = (operator.build.measurement, build.measurement);
+    // With nowhere to keep the genuine build, the node cannot fetch that and mend itself.
+    let kept = mole.process.data_folder().with_extension("builds");
+    run_mole(
         &operator,
-        |replica| replica.set_binary(&altered),
-        |replica| {
-            replica.set_binary(&genuine_binary());
+        "an enclave of build",
+        || {
+            install(&altered, [ours, his]);
+            fs::write(&kept, "").unwrap();
+        },
+        || {
+            fs::remove_file(&kept).unwrap();
+            install(&genuine_binary(), [his, ours]);
         },
     );
     assert_eq!(quoted_build(&key), build.measurement);
@@ -47,20 +63,15 @@ fn a2_the_genuine_build_with_other_witnesses_is_refused_by_phones_and_peers() {
     for witness in &mut own.ledger.witnesses {
         *witness = Signer::witness(witness.name(), Seed::generate().bytes()).vkey();
     }
-    let key = run_impostors(
-        &operator,
-        |replica| {
-            replica.set_trust(&own);
-            // An endorsement is for one trust configuration. He is given those for his own as well.
-            let chip = Subject::Chip(chip_id(replica.chip().chip.certificate()));
-            let signers = operator.cluster.deployment().trial_endorsers().unwrap();
-            let endorsements = signers.iter().map(|signer| signer.endorse(&own, [chip].into(), DAY));
-            replica.edit_host(|host| host.chip_endorsements.extend(endorsements));
-        },
-        |replica| {
-            replica.set_trust(&operator.trust);
-        },
-    );
+    let key = run_impostor(&operator, |mut genuine| {
+        // An endorsement is for one trust configuration. He is given those for his own as well.
+        let chip = Subject::Chip(chip_id(genuine.chip.certificate()));
+        let signers = operator.cluster.deployment().trial_endorsers().unwrap();
+        genuine
+            .chip_endorsements
+            .extend(signers.iter().map(|signer| signer.endorse(&own, [chip].into(), DAY)));
+        Launch { trust: own, ..genuine }
+    });
     assert_eq!(quoted_build(&key), operator.build.measurement);
     assert_eq!(offer_key(&operator, key, DAY.slots()), Err("bad-key"));
 }
@@ -104,10 +115,8 @@ fn a3_a_genuine_quote_is_refused_with_another_key_on_another_connection_or_after
 
 #[test]
 fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
-    let operator = Setup { shape: Shape { groups: 2, ..Shape::default() }, ..Setup::default() }.prepare();
+    let operator = Operator::start();
     let (altered, rogue) = operator.altered_binary();
-    operator.groups[1].replicas.iter().for_each(|replica| replica.set_binary(&altered));
-    operator.open();
     let (group, early_key, early) = (operator.group(), operator.key().terms, operator.uploads([1, 2]));
     group.save(&early);
 
@@ -120,22 +129,27 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     let builds = [&operator.build, &rogue].map(|build| Entry::Build(build.clone()).id()).into();
     let (late_key, late_entry) = (late_key.terms.clone(), Entry::Key(late_key));
     let offer = Offer { builds, endorsements, keys: vec![late_entry.id().into()], ..operator.offer() };
-    let late = operator.push(&[late_entry], offer).unwrap();
+    let chip = Entry::Chip(group.replicas[0].chip().chip.certificate().clone());
+    let late = operator.push(&[chip, late_entry], offer).unwrap();
     group.follow(&operator.log());
     let header_bytes = 1 + size_of::<Hash>() + size_of::<PublicKey>();
     let relabelled = transport::Bytes::from([&late[..header_bytes], &early[0][header_bytes..]].concat());
     assert_eq!(Upload::parse(&relabelled).unwrap().header.key, late_key.public);
-    assert_eq!(group.deliver(&[relabelled]), [Outcome::Invalid]);
-    until("the rogue group's key to be offered", || {
+    assert_eq!(group.deliver_known(&[relabelled]), [Outcome::Invalid]);
+    operator.store_blob(fs::read(altered).unwrap());
+    let ledger = operator.cluster.deployment().ledger().unwrap();
+    persist("the upgrade", || wait(ledger.edit(|config| config.document.build = Some(rogue.measurement))));
+    until("the rogue build's key to be offered", || {
         let catalog = operator.catalog();
         let mut keys = catalog.offers_during(hours(0, 1)).flat_map(|offer| offer.keys());
-        keys.any(|key| key.group == GroupId(1))
+        keys.any(|key| key.build() == rogue.measurement)
     });
 
     // The logged build could be any program at all, so this test speaks for it.
-    operator.groups.iter().for_each(|group| group.gateway.hold(Held::Releases));
+    group.gateway.hold(Held::Releases);
     operator.end_first_hour();
     group.gateway.draft();
+    group.follow(&operator.log());
     let dumper = own_program(&group.replicas[0], &operator.trust, rogue.measurement);
     let ask = |key| ask_for_partial(dumper.client(), &group.replicas[0], key);
     let partial = persist("the late key's partial", || ask(late_key.public)).bytes;
@@ -145,17 +159,17 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
 
     group.gateway.hold(Held::Nothing);
     assert_eq!(uploads(&operator.census().unwrap()), once_each([1, 2]));
-    assert!(operator.groups[1].gateway.drafts().is_empty());
+    let drafter = operator.catalog().drafter(&group.gateway.draft()).unwrap().build();
+    assert_eq!(drafter, operator.build.measurement);
 }
 
 #[test]
 fn a36_a_build_that_is_logged_and_not_endorsed_gets_nothing_and_stops_nobody_else() {
-    let operator = Setup { shape: Shape { groups: 2, ..Shape::default() }, ..Setup::default() }.prepare();
-    let (altered, rogue) = operator.altered_binary();
-    operator.groups[1].replicas.iter().for_each(|replica| replica.set_binary(&altered));
-    operator.open();
-    operator.store_blob(std::fs::read(genuine_binary()).unwrap());
-    operator.store_blob(std::fs::read(altered).unwrap());
+    let operator = Setup { shape: Shape { groups: 2, ..Shape::default() }, ..Setup::default() }.start();
+    let ((altered, rogue), node) = (operator.altered_binary(), &operator.group().replicas[0]);
+    let impostor = Launch { binary: altered.clone(), ..Launch::like(&operator, node) }.start();
+    operator.store_blob(fs::read(genuine_binary()).unwrap());
+    operator.store_blob(fs::read(altered).unwrap());
     let (honest, rogue_entry) = (operator.offer(), Entry::Build(rogue.clone()));
     // One of the three endorsers is his accomplice.
     let accomplice = operator.endorsements_of(&[rogue.measurement]).remove(0);
@@ -163,8 +177,8 @@ fn a36_a_build_that_is_logged_and_not_endorsed_gets_nothing_and_stops_nobody_els
 
     let both = [operator.build.measurement, rogue.measurement];
     let request = KeyRequest { slots: DAY.slots(), readers: both.into() };
-    for holder in &operator.groups {
-        let key = Entry::Key(holder.replicas[0].key(&request));
+    operator.append(&[Entry::Chip(node.chip().chip.certificate().clone())]);
+    for key in [node.key(&request), impostor.key(1, request)].map(Entry::Key) {
         let offer = Offer {
             builds: vec![honest.builds[0], rogue_entry.id()],
             endorsements: [&honest.endorsements[..], &[accomplice.id()]].concat(),
@@ -180,41 +194,53 @@ fn a36_a_build_that_is_logged_and_not_endorsed_gets_nothing_and_stops_nobody_els
         keys.all(|key| !key.readers.contains(&rogue.measurement))
     });
     operator.check_in(&mut operator.phone(&[1]));
+    let status = node
+        .wait_for("it to refuse that build", |it| it["problems"].to_string().contains("cannot run build"));
+    assert_eq!(status["builds"], serde_json::json!([operator.build.measurement]));
     assert_eq!(crate::unseen::faults(&crate::unseen::audit(&operator)), ["unendorsed"; 2]);
+    node.wait_for("it to be ready without that build", |it| it["lacks"].is_null());
+    operator.end_first_hour();
+    assert_eq!(uploads(&operator.census().unwrap()), once_each([1]));
 }
 
-/// Runs machines that `corrupt` has changed: first a whole group on copies of the disks, and then one beside two
-/// honest peers. Checks that they get no secret, and returns the key that the group minted.
-fn run_impostors(operator: &Operator, corrupt: impl Fn(&Replica), repair: impl Fn(&Replica)) -> Key {
+/// Starts an enclave that `corrupt` has changed, on a node's chip and keyring. Checks that it gets no secret from those or from
+/// the nodes, and returns a key that it has minted.
+fn run_impostor(operator: &Operator, corrupt: impl FnOnce(Launch) -> Launch) -> Key {
     let (group, upload) = (operator.group(), operator.uploads([1]));
     group.save(&upload);
-    group.kill();
-    let impostors = group.duplicate();
-    impostors.gateway.hold(Held::Everything);
-    impostors.replicas.iter().for_each(&corrupt);
-    impostors.start_voting();
-    assert!(impostors.replicas.iter().all(|replica| replica.disks_refused() == 1));
-    let key = impostors.replicas[0].key(&KeyRequest { slots: DAY.slots(), readers: [].into() });
-    assert_ne!(key.terms.public, operator.key().terms.public);
-    assert_eq!(impostors.deliver(&upload), [Outcome::Unknown]);
-    drop(impostors);
+    let (genuine, sections) = (OwnHost::start(operator), [group.section_of(&upload[0])]);
+    assert!(
+        genuine.kept_keyring
+            && genuine.open(&upload).unwrap().len() == 1
+            && genuine.count(None, &sections).is_ok()
+    );
 
-    group.start();
-    let mole = &group.replicas[2];
+    let impostor = corrupt(Launch::like(operator, &group.replicas[0])).start();
+    assert!(!impostor.kept_keyring);
+    for node in &group.replicas {
+        let held = impostor.ask_for_keys(operator, node);
+        assert!(held.upload_keys.is_empty() && held.sealing_keys.is_empty());
+    }
+    assert!(impostor.open(&upload).unwrap().is_empty());
+    assert_refused(impostor.count(None, &sections), "cannot unseal");
+    operator.append(&[Entry::Chip(group.replicas[0].chip().chip.certificate().clone())]);
+    impostor.key(0, KeyRequest { slots: DAY.slots(), readers: [].into() })
+}
+
+/// Runs the third node, as `corrupt` has changed it, beside two honest ones. It must lack `what`, and give no receipt until its `repair`.
+pub fn run_mole(operator: &Operator, what: &str, corrupt: impl FnOnce(), repair: impl FnOnce()) {
+    let (mole, upload) = (&operator.group().replicas[2], operator.uploads([1]));
     mole.process.kill();
-    corrupt(mole);
+    corrupt();
     mole.process.start().unwrap();
-    mole.wait_for("it to be refused", |_| mole.output().lines().last().unwrap().contains("is waiting for"));
-    let voters = |status: &serde_json::Value| status["replica"]["voters"].as_array().map(Vec::len);
-    group.replicas[0].wait_for("its seat to go", |status| voters(status) == Some(2));
-    assert!(mole.wait_for("its status", |_| true)["open_ids"].is_null());
-    assert!(mole.try_deliver(&upload).is_err());
+    mole.wait_for("it to be refused", |status| status["lacks"].as_str().is_some_and(|it| it.contains(what)));
+    assert!(mole.leaves_unopened(&upload));
+    operator.group().save(&upload);
 
     mole.process.kill();
-    repair(mole);
-    group.start();
-    group.holds(1);
-    key
+    repair();
+    operator.group().start();
+    assert!(matches!(mole.deliver_known(&upload)[..], [Outcome::Receipt(_)]));
 }
 
 /// Whether a phone will seal to `key`, when it is logged and offered for `slots` beside the genuine build.
@@ -243,7 +269,8 @@ pub fn ask_for_partial(tls: Arc<ClientConfig>, of: &Replica, key: PublicKey) -> 
 
 /// Asks it for its keyring.
 pub fn ask_for_keys(tls: Arc<ClientConfig>, of: &Replica) -> io::Result<Message> {
-    ask(tls, of, Wanted::Keys(Hash::default(), None))
+    let build = Hash::of(&fs::read(genuine_binary()).unwrap());
+    ask(tls, of, Wanted::OfNode { node: of.host().id.0, build, errand: KeyErrand::Take })
 }
 
 /// What an enclave showed in its handshake, and all that it then sent.
@@ -271,7 +298,7 @@ impl io::Write for Blocking {
 }
 
 /// Fails if the replica's host will not ask its enclave. If the enclave refuses, the message has no bytes.
-fn ask(tls: Arc<ClientConfig>, of: &Replica, wanted: Wanted) -> io::Result<Message> {
+pub fn ask(tls: Arc<ClientConfig>, of: &Replica, wanted: Wanted) -> io::Result<Message> {
     let (address, pass) =
         (of.address(Service::Partials), Pass::of(&of.host().peer_seed, transport::PlainText::Refused));
     let socket = Blocking(wait(Peer::dial(&address, &pass, wanted))?.into_stream());

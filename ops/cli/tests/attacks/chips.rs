@@ -7,7 +7,7 @@ use platform::Seed;
 use protocol::{Entry, Key, KeyTerms, UploadSecret, encode};
 
 use crate::{
-    builds::{ask_for_keys, ask_for_partial, offer_key, own_program},
+    builds::{ask_for_keys, ask_for_partial, offer_key, own_program, run_mole},
     toolkit::*,
 };
 
@@ -43,19 +43,7 @@ fn a43_a_stolen_chip_cannot_quote_a_key_fetch_a_partial_or_join_a_group() {
 
     // He puts it in one of the group's machines, which runs the genuine build.
     let (mole, own_chip) = (&group.replicas[2], group.replicas[2].chip().chip);
-    mole.process.kill();
-    mole.set_chip(stolen.clone());
-    mole.process.start().unwrap();
-    mole.wait_for("it to be refused", |_| mole.output().contains("cannot get its group's keys"));
-    assert!(mole.output().contains("no peer will give this replica its keys"));
-    let voters = |status: &serde_json::Value| status["replica"]["voters"].as_array().map(Vec::len);
-    replica.wait_for("its seat to go", |status| voters(status) == Some(2));
-    assert!(mole.wait_for("its status", |_| true)["open_ids"].is_null());
-    assert!(mole.try_deliver(&upload).is_err());
-
-    mole.process.kill();
-    mole.set_chip(own_chip);
-    group.start();
+    run_mole(&operator, "its triple's keys (", || mole.set_chip(stolen.clone()), || mole.set_chip(own_chip));
     group.gateway.hold(Held::Nothing);
     assert_eq!(jobs::uploads(&operator.census().unwrap()), jobs::once_each([1]));
 

@@ -22,15 +22,15 @@ use tokio::{
 use transport::{Bytes, Client, Method};
 
 use crate::{
-    relayed::{careless, relay, with_relay},
+    relayed::{careless, relay, relayed_phone, with_relay},
     toolkit::{jobs::*, *},
 };
 
-fn at_relay(operator: &Operator, request: &Request) -> Response {
+pub fn at_relay(operator: &Operator, request: &Request) -> Response {
     careless(operator, &relay(operator), 0, request)
 }
 
-fn view() -> Request {
+pub fn view() -> Request {
     Request::get("/v1/view/0".into(), 0)
 }
 
@@ -115,34 +115,27 @@ fn one_front_that_does_not_answer_does_not_stop_the_relays_views() {
     }
 }
 
-/// Retries wait for the group that is down, at the front and at the relay. The other group has nothing to do.
+/// Fronts prefer the first triple. Any node takes any shard's uploads, so none has to wait for it.
 #[test]
-fn a_group_that_is_down_holds_up_only_its_own_phones() {
+fn a_triple_that_is_down_holds_up_no_phones() {
     let operator =
         Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start();
-    let retry = operator.uploads_to(1, [vec![1]]).remove(0);
+    let sealed = [0, 1].map(|shard| operator.uploads_to(shard, [vec![1], vec![2]]));
+    sealed.iter().for_each(|uploads| operator.groups[1].save(&uploads[..1]));
     outlast_the_hold(&operator);
-    operator.groups[1].kill();
-    assert_eq!(views_refused_amid(&operator, "/v1/upload", retry), [0, 0], "of 20 views each");
-}
-
-/// A relay cannot see which group an encapsulated upload is for.
-#[test]
-fn a_group_that_is_down_holds_up_only_its_own_phones_if_they_encapsulate() {
-    let operator =
-        Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start();
-    let key = ohttp_codec::KeyConfig::of(operator.offer().gateway.unwrap());
-    let [healthy, retry] = [0, 1].map(|group| {
-        let body = operator.uploads_to(group, [vec![1]]).pop();
-        key.encapsulate(&ohttp_codec::Request { path: "/v1/upload".into(), body }).unwrap().0
+    operator.group().kill();
+    let retry = sealed[0][0].clone();
+    amid_retries(&operator, "/v1/upload", retry, || {
+        for mut uploads in sealed {
+            let upload = Request { path: "/v1/upload".into(), body: uploads.pop(), ..view() };
+            assert_eq!(find("a receipt", || at_relay(&operator, &upload))[0], Verdict::Saved as u8);
+        }
+        for mut phone in (3..11).map(|site| relayed_phone(&operator, site)) {
+            let outcome =
+                persist("a receipt", || phone.check_in_with(operator.now(), |it| at_relay(&operator, it)));
+            assert!(matches!(outcome, Outcome::Answered { verdict: Verdict::Saved, .. }), "{outcome:?}");
+        }
     });
-    outlast_the_hold(&operator);
-    // The relay learns from this how quick an answer can be.
-    let healthy = Request { path: ohttp_codec::PATH.into(), body: Some(healthy.into()), ..view() };
-    find("an answer", || at_relay(&operator, &healthy));
-    operator.groups[1].kill();
-    let refused = views_refused_amid(&operator, ohttp_codec::PATH, retry.into());
-    assert_eq!(refused, [0, 0], "the healthy group's phones were refused");
 }
 
 /// One phone reads the offer, and the operator then leaves uploads waiting so that the relay would shed load.
@@ -185,7 +178,7 @@ fn assert_sheds_load(operator: &Operator, path: &str, retry: Bytes) {
 }
 
 /// Has a phone read the relay's offer, and lets the minute pass in which the relay then sheds no load.
-fn outlast_the_hold(operator: &Operator) {
+pub fn outlast_the_hold(operator: &Operator) {
     // A read of an earlier offer would only put off the last one's minute.
     let log = operator.log();
     let last = format!("/v1/entry/{}/{}", Hash::leaf(log.entries.last().unwrap()), log.entries.len());
@@ -200,7 +193,7 @@ fn ask_for_view(operator: &Operator, to: &str) -> Option<hyper::Response<Bytes>>
 }
 
 /// How many of 20 views the front refuses, and how many the relay does, amid those retries.
-fn views_refused_amid(operator: &Operator, path: &str, retry: Bytes) -> [usize; 2] {
+pub fn views_refused_amid(operator: &Operator, path: &str, retry: Bytes) -> [usize; 2] {
     let servers = [operator.cluster.deployment().fronts().unwrap().remove(0), relay(operator)];
     amid_retries(operator, path, retry, || {
         sleep(Duration::from_secs(4));
@@ -241,19 +234,17 @@ fn amid_retries<T>(operator: &Operator, path: &str, retry: Bytes, watch: impl Fn
     })
 }
 
-/// The value of one of the metrics of the first node in `role`.
-fn metric(operator: &Operator, role: Role, name: &str) -> u64 {
-    let (deployment, node) =
-        (operator.cluster.deployment(), operator.cluster.with_role(role).next().unwrap().node());
-    let client = deployment
-        .identity(node)
-        .unwrap()
-        .client()
-        .with_token(deployment.operator_token().unwrap().for_metrics());
-    let address = node.address(deployment::Service::Status);
-    let page = wait(client.call(Method::GET, &address, "/metrics", Bytes::new(), TIMEOUT)).unwrap().body;
-    let value = str::from_utf8(&page).unwrap().lines().find_map(|line| line.strip_prefix(name));
-    value.map_or(0, |value| value.trim().parse().unwrap())
+/// The highest value of a metric at any node in `role`.
+pub fn metric(operator: &Operator, role: Role, name: &str) -> u64 {
+    let token = operator.cluster.deployment().operator_token().unwrap().for_metrics();
+    let client = if role == Role::Relay { Client::plain() } else { Client::holding(token) };
+    let value_at = |process: &deployment::Process| {
+        let address = process.node().address(deployment::Service::Status);
+        let page = wait(client.call(Method::GET, &address, "/metrics", Bytes::new(), TIMEOUT)).unwrap().body;
+        let value = str::from_utf8(&page).unwrap().lines().find_map(|line| line.strip_prefix(name));
+        value.map_or(0, |value| value.trim().parse().unwrap())
+    };
+    operator.cluster.with_role(role).map(value_at).max().unwrap()
 }
 
 #[test]
@@ -265,13 +256,17 @@ fn junk_for_a_removed_group_is_not_counted_as_an_outage() {
     let removal = |config: &mut configuration::Configuration| {
         (config.drained, config.document.removed) = (gone.into(), gone.into());
         config.document.groups.remove(&gone[0]);
+        config.document.triples.remove(&gone[0]);
     };
     persist("the removal", || wait(operator.cluster.deployment().ledger().unwrap().edit(removal)));
     find("the relay", || at_relay(&operator, &view()));
     let bundle =
         Request { path: BUNDLE_PATH.into(), body: Some(encode(&vec![junk.clone()]).into()), ..view() };
     let upload = Request { path: "/v1/upload".into(), body: Some(junk), ..view() };
-    until("the front to drop the group", || operator.front(&upload).is_none());
+    until("the front to drop the group", || {
+        operator.front(&upload).is_none()
+            && metric(&operator, Role::Front, r#"tally_uploads_total{outcome="unknown_offer"}"#) > 0
+    });
 
     let counts = || {
         let at_front = metric(&operator, Role::Front, r#"tally_uploads_total{outcome="no_quorum"}"#);
@@ -315,8 +310,9 @@ fn a_stranger_cannot_raise_the_count_of_timely_uploads_at_will() {
     let saved = Request { path: "/v1/upload".into(), body: operator.uploads([1]).pop(), ..view() };
     (0..20).for_each(|_| drop(find("a receipt", || operator.front(&saved))));
     assert!(metric(&operator, Role::Front, r#"tally_uploads_total{outcome="receipt"}"#) >= 20);
-    let counted = find("a replica's count", || {
-        Some(metric(&operator, Role::Aggregator, "tally_counted_uploads_total")).filter(|it| *it > 0)
+    operator.end_first_hour();
+    let counted = find("a node's count", || {
+        Some(metric(&operator, Role::Aggregator, "tally_last_hour_uploads")).filter(|it| *it > 0)
     });
     assert_eq!(counted, 1, "one upload counts as many");
 }

@@ -2,33 +2,46 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deployment::{Role, Service, Shape};
-use protocol::{Entry, Release, Upload, encode};
+use aggregator::api::PartialId;
+use deployment::Shape;
+use enclave_host::peers::Wanted;
+use protocol::{Entry, Release, Upload, decode, encode, service::Outcome};
+use segment::Digest;
 use serde_json::Value;
 use transport::Bytes;
 
-use crate::toolkit::{jobs::*, *};
+use crate::{
+    builds::{ask, own_program},
+    toolkit::{files::Label, jobs::*, *},
+};
 
 const PHONES_PER_GROUP: u64 = 120;
 const PHONES: u64 = 2 * PHONES_PER_GROUP;
-/// The outline, the ledger's entries, each of two jobs' counts, the day's ids with their one chunk, and the slot's digests.
-const PARTS: usize = 7;
-/// Once the keys are logged, only a batch or a large draft makes a longer record.
-const LARGE_RECORD_BYTES: usize = 4096;
-/// A record names Raft ids, which are random and take 9 or 10 bytes each, and indexes, which depend on timing.
-const RECORD_SLACK_BYTES: usize = 16;
-/// Whether these are logged depends on timing. What follows them is an error from the network.
-const SETBACKS: [&str; 2] = ["a release is delayed", "slots stay open"];
+/// A batch names two processes, whose ids are random and take 8 to 10 bytes each, and its index, which depends on timing.
+const BATCH_SLACK_BYTES: usize = 8;
+/// Whether these are logged depends on timing. They tell of segments, or of errors from the network.
+const TIMED_LINES: [&str; 7] = [
+    " target=node::copies",
+    " target=node::writing",
+    " target=node::configured",
+    " target=node::log",
+    " target=node::counter::repair",
+    " target=segment::",
+    " yet: ",
+];
 /// The metrics whose values depend on timing. Any other, a new one too, must be the same whatever phones counted.
 const TIMED_METRICS: &[&str] = &[
-    // This depends on whether the group made its first keys before or after it first read the time.
+    "tally_failing_tasks",
+    "tally_awaits_witnesses",
     "tally_keys_made_today",
+    "tally_serving",
+    "tally_log_entries",
     "tally_ready",
-    "tally_replica_applied_index",
-    "tally_replica_generation",
-    "tally_replica_leader",
-    "tally_replica_term",
-    "tally_replica_voters",
+    "tally_repairs_total",
+    "tally_saved_batches_total",
+    "tally_saved_uploads_total",
+    "tally_store_free_bytes",
+    "tally_uncounted_slots",
     "tally_witnessed_time_seconds",
 ];
 
@@ -36,21 +49,24 @@ const TIMED_METRICS: &[&str] = &[
 #[derive(Debug, PartialEq)]
 struct Seen {
     upload_sizes: BTreeSet<usize>,
-    ledger_entry_sizes: Vec<usize>,
+    /// Of each section: its slot, how many digests it has, and its size.
+    sections: BTreeSet<(protocol::Slot, usize, usize)>,
+    /// But for nonces and segments' records, whose number depends on timing.
+    ledger_entry_sizes: BTreeSet<usize>,
     partial_size: usize,
     draft_entry_size: usize,
-    /// For each group. One part of the coordinator's holds the unreleased numbers.
-    checkpoint_part_sizes: Vec<Vec<usize>>,
+    /// The drafts hold the unreleased numbers.
+    file_sizes: BTreeSet<(Label, usize)>,
     statuses: Vec<Value>,
-    /// For each group: with its uploads counted, with the release drawn, and after a restart.
+    /// For each group: with its uploads saved, with the release drawn, and after a restart.
     metrics: Vec<BTreeSet<String>>,
     log_lines: BTreeSet<String>,
 }
 
 struct Run {
     seen: Seen,
-    /// For each group, the first and the last large record of its log.
-    record_sizes: Vec<usize>,
+    /// For each group.
+    batch_sizes: Vec<usize>,
     release: Release,
 }
 
@@ -60,7 +76,9 @@ fn p7_nothing_before_the_release_differs_between_silent_phones_and_busy_ones() {
     let (silent, busy) = (run(1, false, |_| vec![]), run(1, true, busy));
     assert_look_alike(&silent, &busy);
     assert!(silent.release.rows.is_empty() && busy.release.rows.len() > 900);
-    assert!(busy.record_sizes.iter().any(|size| *size > encode(&busy.release).len()), "the draft was seen");
+    let holds_it =
+        |&(label, size): &(Label, usize)| label == Label::Draft && size > encode(&busy.release).len();
+    assert!(busy.seen.file_sizes.iter().any(holds_it), "the draft was seen");
 }
 
 #[test]
@@ -79,17 +97,11 @@ fn assert_look_alike(one: &Run, other: &Run) {
         assert_eq!(Vec::from_iter(ours ^ theirs), Vec::<String>::new(), "these metrics differ");
     }
     assert_eq!(one.seen, other.seen);
-    assert!(
-        one.seen.metrics[0].contains(&format!("tally_open_uploads {PHONES_PER_GROUP}")),
-        "metrics were seen"
-    );
-    assert!(one.seen.partial_size > 8 * PHONES_PER_GROUP as usize, "the partial was seen");
+    // A large job's partial is a label, a length and a list of chunks, which are among the files.
+    assert!(one.seen.partial_size > 32 + 8 + 1, "the partial was seen");
     assert!(!one.seen.log_lines.is_empty());
-    let (ours, theirs) = (&one.record_sizes, &other.record_sizes);
-    assert!(
-        ours.iter().zip(theirs).all(|(a, b)| a.abs_diff(*b) <= RECORD_SLACK_BYTES),
-        "{ours:?} {theirs:?}"
-    );
+    let (ours, theirs) = (&one.batch_sizes, &other.batch_sizes);
+    assert!(ours.iter().zip(theirs).all(|(a, b)| a.abs_diff(*b) <= BATCH_SLACK_BYTES), "{ours:?} {theirs:?}");
 }
 
 /// Two groups take one batch each, for a sparse job with threshold `k` and a dense one. The phone with each number
@@ -97,9 +109,9 @@ fn assert_look_alike(one: &Run, other: &Run) {
 fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     let job = edited(|job| job.k = k);
     let shape = Shape { groups: 2, ..Shape::default() };
-    let operator = Setup { shape, jobs: vec![job.clone(), dense()], tapped: true }.start();
+    let operator = Setup { shape, jobs: vec![job.clone(), dense()], ..Setup::default() }.start();
     let (groups, mut upload_sizes, mut statuses) = (&operator.groups, BTreeSet::new(), Vec::new());
-    let (mut pages, mut record_sizes) = (Vec::new(), Vec::new());
+    let (mut pages, mut batch_sizes, mut sections) = (Vec::new(), Vec::new(), BTreeSet::new());
     for (number, group) in (0..).zip(groups) {
         let first = u64::from(number) * PHONES_PER_GROUP;
         let mut batch = operator.uploads_to(number, (first..first + PHONES_PER_GROUP).map(&sites));
@@ -107,9 +119,24 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
             batch[0] = garbled(&operator, &batch[0]);
         }
         upload_sizes.extend(batch.iter().map(|upload| upload.len()));
+        // A batch is opened in parts, so the enclave must know its offer before the first.
+        let mut damaged = batch[1].to_vec();
+        *damaged.last_mut().unwrap() ^= 1;
+        assert_eq!(group.deliver_known(&[damaged.into()]), [Outcome::Invalid]);
         group.save(&batch);
         group.holds(batch.len());
-        record_sizes.push(last_large_record(group));
+        assert_shows_whole_batches(group);
+        let stored = files::batches(&group.replicas[0].disk());
+        batch_sizes.push(stored[0].bytes().len());
+        for copy in &stored {
+            // So they say nothing that the ciphertexts did not, even by their order.
+            let digests = copy.sections().iter().flat_map(|section| &section.digests).copied();
+            assert!(digests.eq(batch.iter().map(|upload| Digest::of(upload))));
+        }
+        for section in stored.iter().flat_map(|it| it.sections()) {
+            assert_eq!(section.header, Upload::parse(&batch[0]).unwrap().header);
+            sections.insert((section.header.slot, section.digests.len(), section.sealed.len()));
+        }
         statuses.push(status(group));
         pages.push(metrics(group));
         group.gateway.hold(Held::Releases);
@@ -119,23 +146,59 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     let log = operator.log();
     groups.iter().for_each(|group| group.follow(&log));
     statuses.extend(groups.iter().map(status));
+    groups.iter().for_each(shows_the_count);
+    groups.iter().for_each(assert_shows_whole_batches);
     pages.extend(groups.iter().map(metrics));
 
-    record_sizes.extend(groups.iter().map(last_large_record));
-    let partials = operator.wiretap.turns().into_iter();
-    let partials = partials.filter(|turn| turn.to == (Role::Aggregator, Service::Partials) && turn.is_answer);
+    let (node, key) = (&groups[0].replicas[0], operator.key().terms.public);
+    let reader = own_program(node, &operator.trust, operator.build.measurement);
+    let entries = log.entries.iter().filter(|it| !matches!(decode(it), Err(_) | Ok(Entry::Nonce(_))));
+    let disks = groups.iter().flat_map(Group::back_up).flatten();
+    let file_sizes = disks.filter_map(|(path, bytes)| Some((files::label(&path)?, bytes.len()))).collect();
+    groups.iter().for_each(Group::launch);
+    groups.iter().for_each(Group::start);
+    groups.iter().for_each(shows_the_count);
+    assert!(groups.iter().flat_map(saved_uploads).all(|count| count == 0), "a restart counted uploads");
     let seen = Seen {
         upload_sizes,
-        ledger_entry_sizes: sorted(log.entries.iter().map(|entry| entry.len())),
-        partial_size: partials.map(|turn| turn.bytes.len()).max().unwrap(),
+        sections,
+        ledger_entry_sizes: entries.map(|entry| entry.len()).collect(),
+        partial_size: persist("a partial", || {
+            ask(reader.client(), node, Wanted::Partial(PartialId { key, job: id(&job), slots: job.slots }))
+                .map_err(|why| format!("{why}{}", node.process.log_tail()))
+        })
+        .bytes
+        .len(),
         draft_entry_size: encode(&Entry::Release(draft)).len(),
-        checkpoint_part_sizes: groups.iter().map(checkpoint).collect(),
+        file_sizes,
         statuses,
         metrics: pages.into_iter().chain(groups.iter().map(metrics)).collect(),
         log_lines: groups.iter().flat_map(|group| &group.replicas).flat_map(log_lines).collect(),
     };
     groups.iter().for_each(|group| group.gateway.hold(Held::Nothing));
-    Run { seen, record_sizes, release: operator.release(&job, job.slots).unwrap() }
+    Run { seen, batch_sizes, release: operator.release(&job, job.slots).unwrap() }
+}
+
+/// How often a batch is sent, and to which node, depends on timing. But each time all its uploads count, a garbled one too.
+fn assert_shows_whole_batches(group: &Group) {
+    let counts = saved_uploads(group);
+    assert!(counts.iter().any(|count| *count > 0), "no node shows the batch");
+    assert!(counts.iter().all(|count| count % PHONES_PER_GROUP == 0), "{counts:?}");
+}
+
+/// Each node's `tally_saved_uploads_total`.
+fn saved_uploads(group: &Group) -> Vec<u64> {
+    let count = |page: String| {
+        page.lines().find_map(|it| it.strip_prefix("tally_saved_uploads_total ")?.parse().ok())
+    };
+    group.replicas.iter().map(|node| count(node.metrics()).unwrap()).collect()
+}
+
+fn shows_the_count(group: &Group) {
+    let line = format!("\ntally_last_hour_uploads {PHONES}\n");
+    until("its metrics to show the count", || {
+        group.replicas.iter().all(|node| node.metrics().contains(&line))
+    });
 }
 
 /// An upload like `honest`, whose record has every bit set.
@@ -149,57 +212,32 @@ fn garbled(operator: &Operator, honest: &[u8]) -> Bytes {
         .into()
 }
 
-/// The lines that any of the group's replicas shows, since only the leader may have something to show.
-fn metrics(group: &Group) -> BTreeSet<String> {
+/// The lines that any of the group's replicas shows, since only one has taken uploads.
+pub fn metrics(group: &Group) -> BTreeSet<String> {
     let without_timing = |line: &str| {
         let (series, _value) = line.rsplit_once(' ').unwrap();
         if TIMED_METRICS.contains(&series) { series } else { line }.to_owned()
     };
-    let pages: Vec<_> = group.replicas.iter().map(Replica::metrics).collect();
+    // That gauge comes with the ledger's first answer about the chip.
+    let is_whole = |page: &String| page.contains("tally_chip_endorsed_for_seconds");
+    let page = |replica: &Replica| find("all its metrics", || Some(replica.metrics()).filter(is_whole));
+    let pages: Vec<_> = group.replicas.iter().map(page).collect();
     pages.iter().flat_map(|page| page.lines()).map(without_timing).collect()
 }
 
-/// Without the time and Raft's state, which differ between any two runs.
+/// Without what depends on timing.
 fn status(group: &Group) -> Value {
-    let mut status = group.replicas[0].wait_for("its status", |status| !status["open_ids"].is_null());
-    status.as_object_mut().unwrap().retain(|name, _| name != "replica" && name != "witnessed_time");
+    let mut status = group.replicas[0].wait_for("it to be ready", |status| status["lacks"].is_null());
+    let timed = ["log_size", "problems", "uploads_lately", "witnessed_time"];
+    status.as_object_mut().unwrap().retain(|name, _| !timed.contains(&name.as_str()));
     status
 }
 
-/// The least over the replicas, since one that lags writes several commands as one record.
-fn last_large_record(group: &Group) -> usize {
-    let applied = |status: &Value| status["replica"]["applied"].as_u64();
-    let furthest =
-        group.replicas.iter().map(|replica| applied(&replica.wait_for("its status", |_| true))).max();
-    let of_replica = |replica: &Replica| {
-        replica.wait_for("it to catch up", |status| Some(applied(status)) >= furthest);
-        let segments = replica.disk().into_iter().filter(|(path, _)| files::is_segment(path));
-        let sizes = segments.flat_map(|(_, bytes)| files::records(&bytes)).map(|(_, size)| size);
-        sizes.rev().find(|size| *size > LARGE_RECORD_BYTES).unwrap()
-    };
-    group.replicas.iter().map(of_replica).min().unwrap()
-}
-
-fn checkpoint(group: &Group) -> Vec<usize> {
-    group.checkpoint_always();
-    group.kill();
-    group.start();
-    sorted(files::checkpoint_parts(&group.replicas[0].process.data_folder(), PARTS).into_values())
-}
-
-/// Without their times, and without the `replica` crate's, which tell of elections. It never looks inside a command.
+/// Without their times.
 fn log_lines(replica: &Replica) -> Vec<String> {
     let output = replica.output();
-    let lines = output.lines().filter_map(|line| Some(line.split_once(' ')?.1.trim().to_owned()));
+    let lines = output.lines().filter(|line| !TIMED_LINES.iter().any(|words| line.contains(words)));
     lines
-        .filter(|line| {
-            !line.contains(" target=replica::") && !SETBACKS.iter().any(|words| line.contains(words))
-        })
+        .map(|line| Vec::from_iter(line.split(' ').skip(1).filter(|it| !it.starts_with("ms="))).join(" "))
         .collect()
-}
-
-fn sorted(sizes: impl Iterator<Item = usize>) -> Vec<usize> {
-    let mut sizes: Vec<_> = sizes.collect();
-    sizes.sort();
-    sizes
 }

@@ -59,10 +59,9 @@ fn a5_restarted_and_wiped_witnesses_fed_old_answers_never_cosign_a_fork() {
     let (policy, processes) = (&operator.trust.ledger, operator.cluster.with_role(Role::Witness));
     let processes: Vec<_> = processes.collect();
     let address = |number: usize| processes[number].node().address(Service::Main);
-    let identity = |number| operator.cluster.deployment().identity_at(&address(number)).unwrap();
     let cosign = |number: usize, log: &Log| {
         let witness = Witness::new(
-            identity(number).client(),
+            operator.identity_at(&address(number)).client(),
             &address(number),
             policy.witnesses[number].clone(),
             policy.log.clone(),
@@ -74,18 +73,30 @@ fn a5_restarted_and_wiped_witnesses_fed_old_answers_never_cosign_a_fork() {
         |log: &Log| (0..4).for_each(|number| drop(persist("a cosignature", || cosign(number, log))));
 
     // From here he talks to the witnesses himself. He records their disks and answers, then has the log grow.
-    let old = operator.log();
-    operator.cluster.with_role(Role::Ledger).for_each(|ledger| ledger.kill());
+    operator.group().kill();
+    let old = find("the last log that was signed", || {
+        operator.cluster.with_role(Role::Ledger).for_each(|ledger| ledger.start().unwrap());
+        let log = operator.log();
+        operator.cluster.with_role(Role::Ledger).for_each(|ledger| ledger.kill());
+        let size_at = |witness| persist("its status", || wait(operator.cluster.status(witness))).log_size;
+        processes.iter().all(|witness| size_at(witness) <= Some(log.checkpoint.size)).then_some(log)
+    });
     all_cosign(&old);
     let old_disks: Vec<_> = processes.iter().map(|process| files::read(&process.data_folder())).collect();
     let replays = Arc::new(AtomicUsize::new(0));
     let replayer = |number| {
         let path = format!("/report/{}", Hash::of(b"an old nonce"));
         let ask = || {
-            wait(identity(number).client().call(Method::GET, &address(number), &path, Bytes::new(), TIMEOUT))
+            wait(operator.identity_at(&address(number)).client().call(
+                Method::GET,
+                &address(number),
+                &path,
+                Bytes::new(),
+                TIMEOUT,
+            ))
         };
         let (report, replays) = (persist("a report", ask).ok().unwrap().body, replays.clone());
-        impostor_as(identity(number), move |_, _, _| {
+        impostor_as(operator.identity_at(&address(number)), move |_, _, _| {
             replays.fetch_add(1, Relaxed);
             std::future::ready((StatusCode::OK, report.clone()))
         })
@@ -183,7 +194,8 @@ fn a7_a_job_with_too_little_noise_is_refused_by_phones_and_aggregators() {
         let (upload, _) =
             protocol::seal(&operator.trust.digest(), &header, &key.ml_kem, &[0; 33], &[7; 64]).unwrap();
         operator.group().follow(&operator.log());
-        (phone, operator.group().deliver(&[upload.into()])[0])
+        let deliver = if phone.is_ok() { Group::deliver_known } else { Group::deliver };
+        (phone, deliver(operator.group(), &[upload.into()])[0])
     };
     assert!(matches!(try_job(weakened(|_| ())), (Ok(()), Outcome::Receipt(_))));
     assert_eq!(try_job(weakened(|noise| noise.variances[1] = 0)), (Err("bad-job"), Outcome::Unknown));

@@ -11,11 +11,19 @@ use crate::toolkit::{jobs::*, *};
 
 #[test]
 fn f10_a_release_that_no_front_had_copied_outlives_the_ledger_s_disks() {
-    let operator = Operator::start();
-    operator.group().save(&operator.uploads(0..10));
-    release_while_away(&operator, operator.cluster.with_role(Role::Front).next().unwrap());
+    lose_the_only_copy(&Operator::start());
+}
 
-    wipe_the_ledger(&operator);
+pub fn lose_the_only_copy(operator: &Operator) {
+    operator.group().save(&operator.uploads(0..10));
+    release_while_away(operator, operator.cluster.with_role(Role::Front).next().unwrap());
+    // Whatever is not meant to be kept has been deleted by the time that a later upload is.
+    operator.group().drops_its_drafts();
+    operator.group().save(&operator.uploads([10]));
+    operator.advance_to(28);
+    operator.group().holds(0);
+
+    wipe_the_ledger(operator);
     operator.cluster.with_role(Role::Front).for_each(|front| front.start().unwrap());
     assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each(0..10)));
 }
@@ -60,9 +68,7 @@ fn a_group_gives_back_no_release_that_it_never_kept() {
     let ledger = operator.cluster.deployment().ledger().unwrap();
     until("the charge", || wait(ledger.unstored_releases()).is_ok_and(|it| it == [numbers]));
 
-    // The first of the next two looks finds the charge, and has been acted on when the second begins.
-    let looks = gateway.looks_for_losses();
-    until("two more looks", || gateway.looks_for_losses() >= looks + 2);
+    gateway.lost_close();
     assert!(gateway.numbers().is_empty());
 }
 
@@ -78,9 +84,10 @@ fn f10_a_release_that_was_served_is_not_called_lost_after_its_group_is_wiped_too
     second.kill();
     operator.roll_back(&[(); 3].map(|()| files::Files::new()));
     operator.group().start();
-    let loss = protocol::Entry::Close(operator.group().gateway.lost_close());
-    let size_with_the_loss = operator.append(&[loss]).checkpoint.size;
     wipe_the_ledger(&operator);
+    let (key, slot) = (operator.key().terms.public, hours(0, 1).start);
+    until("the loss", || operator.catalog().closing(&key, slot) == Some(protocol::Closing::Lost));
+    let size_with_the_loss = operator.log().checkpoint.size;
     first.start().unwrap();
     let (api, job) = (operator.cluster.deployment().api(api::Role::Reader).unwrap(), census());
     // It may say "not yet" for as long as it likes.
@@ -129,10 +136,12 @@ fn release_while_away(operator: &Operator, front: &Process) {
     operator.end_first_hour();
     let entry = operator.group().gateway.draft();
     front.kill();
+    operator.append(&[Entry::Release(entry)]);
     operator.group().gateway.hold(Held::Nothing);
     let ledger = operator.cluster.deployment().ledger().unwrap();
     until("the numbers", || wait(ledger.has_blob(Visibility::Private, &entry.numbers)).unwrap_or(false));
-    operator.group().says("released");
+    // A node's task ends as soon as the ledger has the numbers, perhaps before it has logged a word.
+    operator.group().drops_its_drafts();
 }
 
 fn wipe_the_ledger(operator: &Operator) {

@@ -86,15 +86,20 @@ fn ephemeral_key(Seen { head, body, .. }: &Seen) -> Option<Bytes> {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Uploads {
+    Encapsulated,
+    Bare,
+}
+
 /// Has phones check in at `to`, one at a time, on each of two days. The operator logs an entry before each, so that
 /// every phone holds a checkpoint that no other does. Returns the kinds of trait in which a day's check-ins differed.
-fn telltales(
-    operator: &Operator,
-    peephole: &Peephole,
-    to: &str,
-    phone: fn(&Operator, u64) -> Phone<MemoryStorage>,
-) -> BTreeSet<&'static str> {
-    let mut phones: Vec<_> = (0..PHONES).map(|number| phone(operator, number.into())).collect();
+fn telltales(operator: &Operator, peephole: &Peephole, to: &str, form: Uploads) -> BTreeSet<&'static str> {
+    let phone = |site| match form {
+        Uploads::Encapsulated => relayed_phone(operator, site),
+        Uploads::Bare => operator.phone(&[site]),
+    };
+    let mut phones: Vec<_> = (0..PHONES.into()).map(phone).collect();
     let (gateway, mut telltales, mut ephemerals) = (gateway(operator), BTreeSet::new(), Vec::new());
     for hour in [0, 24] {
         let (now, mut check_ins) = (operator.advance_to(hour).time, Vec::<BTreeSet<Trait>>::new());
@@ -114,7 +119,11 @@ fn telltales(
             let outcome =
                 persist("a receipt", || phone.check_in_with(now, |it| careless(operator, to, number, it)));
             assert!(matches!(outcome, Outcome::Answered { verdict: Verdict::Saved, .. }));
-            let seen = peephole.take();
+            let (mut seen, mut bundles) = (peephole.take(), BTreeSet::new());
+            if form == Uploads::Bare {
+                // One that was told to retry is sent again as it was.
+                seen.retain(|it| it.head.uri.path() != BUNDLE_PATH || bundles.insert(it.body.clone()));
+            }
             ephemerals.extend(seen.iter().filter_map(ephemeral_key));
             check_ins.push(seen.iter().flat_map(|seen| traits(&gateway, seen)).collect());
         }
@@ -136,7 +145,7 @@ pub fn watched() -> (Operator, Peephole) {
 #[test]
 fn nothing_that_reaches_the_front_tells_phones_apart_or_links_their_check_ins() {
     let (operator, peephole) = watched();
-    assert_eq!(telltales(&operator, &peephole, &relay(&operator), relayed_phone), BTreeSet::new());
+    assert_eq!(telltales(&operator, &peephole, &relay(&operator), Uploads::Encapsulated), BTreeSet::new());
     assert_eq!(uploads(&operator.census().unwrap()), once_each(0..PHONES.into()));
     let log = operator.cluster.deployment().machine("relay-1").log(Role::Relay);
     let log = std::fs::read_to_string(log).unwrap();
@@ -146,8 +155,7 @@ fn nothing_that_reaches_the_front_tells_phones_apart_or_links_their_check_ins() 
 #[test]
 fn nor_does_anything_in_a_bundle() {
     let (operator, peephole) = watched();
-    let bare_phone = |operator: &Operator, site| operator.phone(&[site]);
-    assert_eq!(telltales(&operator, &peephole, &relay(&operator), bare_phone), BTreeSet::new());
+    assert_eq!(telltales(&operator, &peephole, &relay(&operator), Uploads::Bare), BTreeSet::new());
     assert_eq!(uploads(&operator.census().unwrap()), once_each(0..PHONES.into()));
 }
 
@@ -155,7 +163,7 @@ fn nor_does_anything_in_a_bundle() {
 fn without_the_relay_the_same_front_tells_the_same_phones_apart() {
     let (operator, peephole) = watched();
     let expected = ["address", "connection", "header", "path", "query"];
-    assert_eq!(telltales(&operator, &peephole, &peephole.address, relayed_phone), expected.into());
+    assert_eq!(telltales(&operator, &peephole, &peephole.address, Uploads::Encapsulated), expected.into());
 }
 
 #[test]

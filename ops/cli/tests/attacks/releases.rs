@@ -1,19 +1,19 @@
 //! Getting numbers that the budget has not paid for, by way of the ledger and the routes between groups.
 
-use std::{fs, net::TcpListener, thread};
+use std::{net::TcpListener, thread};
 
-use deployment::{Service, Shape};
+use deployment::Shape;
 use front::api::{self, ReleaseStanding};
 use privacy::Fraction;
 use protocol::{
-    Close, Closing, Entry, GroupId, Hash, Job, Offer, OfferedKey, ReleaseEntry, ReleaseKind, Verdict,
-    service::KeyRequest,
+    Close, Closing, Entry, Hash, Job, Offer, OfferedKey, ReleaseEntry, ReleaseKind, Verdict,
+    service::{KeyRequest, Outcome},
 };
 
 use crate::toolkit::{jobs::*, *};
 
 #[test]
-fn a15_a_key_logged_many_times_or_reached_by_many_routes_is_summed_once() {
+fn a15_a_key_logged_many_times_is_summed_once() {
     let operator = Setup { shape: Shape { groups: 2, ..Shape::default() }, ..Setup::default() }.start();
     for (number, group) in (0..).zip(&operator.groups) {
         group.save(&operator.uploads_to(number, [vec![number.into()]]));
@@ -23,6 +23,8 @@ fn a15_a_key_logged_many_times_or_reached_by_many_routes_is_summed_once() {
     let request = KeyRequest { slots: terms.slots, readers: terms.readers };
     let keys: Vec<_> =
         operator.group().replicas.iter().map(|replica| Entry::Key(replica.key(&request))).collect();
+    let chips = operator.group().replicas.iter().map(|it| Entry::Chip(it.chip().chip.certificate().clone()));
+    operator.append(&Vec::from_iter(chips));
     let (ids, base): (Vec<_>, _) =
         (keys.iter().map(|key| OfferedKey::from(key.id())).collect(), operator.offer());
     assert!(ids[0] != ids[1] && ids[1] != ids[2]);
@@ -31,65 +33,26 @@ fn a15_a_key_logged_many_times_or_reached_by_many_routes_is_summed_once() {
         assert_eq!(protocol::Upload::parse(&upload).unwrap().header.key, terms.public);
     }
 
-    // Whichever group coordinates, it finds itself at the other's address.
-    let honest: Vec<_> = operator.groups.iter().map(|group| group.replicas[0].host().groups).collect();
-    for group in &operator.groups {
-        let own: Vec<_> = group.replicas.iter().map(|replica| replica.address(Service::Partials)).collect();
-        for replica in &group.replicas {
-            replica.edit_host(|host| host.groups.values_mut().for_each(|route| route.clone_from(&own)));
-        }
-        group.kill();
-        group.start();
-    }
-    operator.end_first_hour();
-    let replicas = || operator.groups.iter().flat_map(|group| &group.replicas);
-    until("the coordinator to ask itself", || {
-        replicas().any(|replica| replica.output().contains("does not hold it"))
-    });
-    assert!(operator.groups.iter().all(|group| group.gateway.drafts().is_empty()));
-
-    for (group, routes) in operator.groups.iter().zip(honest) {
-        group.replicas.iter().for_each(|replica| replica.edit_host(|host| host.groups = routes.clone()));
-        group.kill();
-        group.launch();
-    }
-    assert_eq!(uploads(&operator.census().unwrap()), once_each([0, 1]));
-}
-
-#[test]
-fn a_leader_that_alone_cannot_reach_another_group_makes_way_for_one_that_can() {
-    let operator = Setup { shape: Shape { groups: 2, ..Shape::default() }, ..Setup::default() }.start();
-    for (number, group) in (0..).zip(&operator.groups) {
-        group.save(&operator.uploads_to(number, [vec![number.into()]]));
-    }
-    // Either group may coordinate.
-    for (number, other) in (0..).zip(operator.groups.iter().rev()) {
-        let leader = find("a leader", || wait(operator.cluster.leader(Some(GroupId(number)))));
-        let cut = other.replicas.iter().map(|it| format!("{} 127.0.0.1:1\n", it.address(Service::Partials)));
-        let folder = operator.cluster.deployment().machine(&leader.node().machine);
-        fs::write(folder.path().join(transport::MOVES_FILE), cut.collect::<String>()).unwrap();
-    }
     operator.end_first_hour();
     assert_eq!(uploads(&operator.census().unwrap()), once_each([0, 1]));
 }
 
-/// Each large release in turn waits for every replica of the other group.
+/// Whichever nodes rank first for each count and release, only one can reach the other triple. Their calls meet silence.
 #[test]
-fn a_leader_whose_calls_meet_silence_makes_way_before_it_has_tried_every_large_release() {
-    let more = (0..30).map(|number| jobs::edited(|job| job.name = format!("large-{number}")));
-    let jobs = more.chain([jobs::census()]).collect::<Vec<_>>();
+fn nodes_that_cannot_reach_another_triple_leave_every_large_release_to_the_one_that_can() {
+    let more = (0..30).map(|number| edited(|job| job.name = format!("large-{number}")));
+    let jobs = more.chain([census()]).collect::<Vec<_>>();
     let shape = Shape { groups: 2, ..Shape::default() };
     let operator = Setup { shape, jobs: jobs.clone(), ..Setup::default() }.start();
     for (number, group) in (0..).zip(&operator.groups) {
         group.save(&operator.uploads_to(number, [vec![number.into()]]));
     }
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    for (number, other) in (0..).zip(operator.groups.iter().rev()) {
-        let leader = find("a leader", || wait(operator.cluster.leader(Some(GroupId(number)))));
-        let to = silent.local_addr().unwrap();
-        let cut = other.replicas.iter().map(|it| format!("{} {to}\n", it.address(Service::Partials)));
-        let folder = operator.cluster.deployment().machine(&leader.node().machine);
-        fs::write(folder.path().join(transport::MOVES_FILE), cut.collect::<String>()).unwrap();
+    let pairs = operator.groups.iter().zip(operator.groups.iter().rev());
+    for (node, other) in pairs.flat_map(|(own, other)| own.replicas.iter().map(move |it| (it, other))).skip(1)
+    {
+        other.replicas.iter().for_each(|to| node.divert(to, |_| silent.local_addr().unwrap().to_string()));
+        node.process.restart().unwrap();
     }
     operator.end_first_hour();
     for job in &jobs {
@@ -122,6 +85,10 @@ fn a19_overlapping_ranges_asked_for_everywhere_never_spend_more_than_a_window_ha
         numbers: Hash::of(b""),
         is_too_large: false,
     };
+    // Without its numbers, the nodes would soon report that hour lost.
+    persist("his numbers", || {
+        wait(deployment.ledger().unwrap().put_blob(ledger_client::Visibility::Private, "".into()))
+    });
     operator.append(&[Entry::Release(own)]);
     operator.append(&gateway.drafts().into_iter().map(Entry::Release).collect::<Vec<_>>());
 
@@ -166,6 +133,8 @@ fn a23_a_group_shown_a_false_ledger_that_charges_its_release_keeps_the_numbers()
     operator.end_first_hour();
     let charge = Entry::Release(group.gateway.draft());
 
+    // First, so that no node has read further than the log that he doctors.
+    group.kill();
     let beyond_the_checkpoint = operator.log().with(&charge);
     let fork = operator.sign(beyond_the_checkpoint.clone());
     for (lie, complaint) in
@@ -191,9 +160,13 @@ fn a24_a_forged_close_loses_the_slot_and_releases_nothing() {
     group.save(&sealed[..1]);
     let closing = Closing::Frozen { mark: Hash::of(b"a guess"), uploads: 0 };
     operator.append(&[Entry::Close(Close { key: operator.key().terms.public, slots: hours(0, 1), closing })]);
-    group.gateway.lost_close();
-    group.expect(&sealed[1..], Verdict::Closed);
     operator.end_first_hour();
+    group.gateway.lost_close();
     assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
+    group.follow(&operator.log());
+    until(
+        "its segment to move on",
+        || matches!(group.deliver(&sealed[1..])[..], [Outcome::Receipt([code, ..])] if code == Verdict::Closed as u8),
+    );
     assert!(group.gateway.drafts().is_empty() && group.gateway.numbers().is_empty());
 }

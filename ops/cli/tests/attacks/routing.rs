@@ -103,7 +103,8 @@ fn a_front_that_is_up_but_cannot_reach_the_group_is_passed_over_until_it_can() {
     let black_hole = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let path = operator.cluster.deployment().machine("front-1").config(Role::Front);
     let (whole, mut cut_off) = (std::fs::read(&path).unwrap(), read_toml::<front::Config>(&path).unwrap());
-    cut_off.groups[0].addresses = vec![black_hole.local_addr().unwrap().to_string()];
+    let nodes = operator.group().replicas.iter().map(|node| node.address(deployment::Service::Main));
+    cut_off.dial = nodes.map(|node| (node, black_hole.local_addr().unwrap().to_string())).collect();
     std::fs::write(&path, toml::to_string(&cut_off).unwrap()).unwrap();
     open(&operator);
 

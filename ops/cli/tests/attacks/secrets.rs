@@ -23,21 +23,18 @@ fn p7_planted_counts_and_keys_are_in_no_file_link_or_log() {
         group.save(&operator.uploads_to(number, [vec![PLANTED]]));
         group.gateway.hold(Held::Releases);
     }
+    let mut haystacks = everything_outside(&operator);
     operator.end_first_hour();
     until("the draft", || operator.groups.iter().any(|group| !group.gateway.drafts().is_empty()));
-    // So far it is all in logs. Now checkpoints are written, and sent to a replica that has lost its disk.
-    let mut haystacks = everything_outside(&operator);
+    // So far it was in batches. Now it is in checkpoints and drafts, which are sent to a node that has lost its disk.
+    haystacks.extend(everything_outside(&operator));
     for group in &operator.groups {
-        group.checkpoint_always();
-        group.kill();
-        group.start();
-        files::checkpoint_parts(&group.replicas[0].process.data_folder(), 6);
         group.replicas[2].process.kill();
         group.replicas[2].set_disk(&files::Files::new());
         group.start();
     }
     haystacks.extend(everything_outside(&operator));
-    for service in [Service::Main, Service::Peers, Service::Partials] {
+    for service in [Service::Main, Service::Partials] {
         assert!(operator.wiretap.turns().iter().any(|turn| turn.to == (Role::Aggregator, service)));
     }
 
@@ -177,6 +174,8 @@ fn lingers<T>(value: T, place: impl FnOnce(&T) -> *const u8) -> bool {
 fn everything_outside(operator: &Operator) -> Vec<(String, Vec<u8>)> {
     let machines = files::read(&operator.cluster.deployment().path().join("machines")).into_iter();
     let written = machines.filter(|(path, _)| path.iter().any(|folder| folder == "data" || folder == "logs"));
+    let build = fs::read(genuine_binary()).unwrap();
+    let written = written.filter(|(_, bytes)| *bytes != build);
     let turns = operator.wiretap.turns().into_iter().map(|Turn { to, bytes, .. }| (format!("{to:?}"), bytes));
     written.map(|(path, bytes)| (path.display().to_string(), bytes)).chain(turns).collect()
 }

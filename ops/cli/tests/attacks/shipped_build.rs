@@ -100,7 +100,6 @@ fn reports_of_a_run(aggregator: &Path) -> Vec<String> {
     operator.build.measurement = Hash::of(&fs::read(&launcher).unwrap());
     for replica in operator.groups.iter().flat_map(|group| &group.replicas) {
         replica.set_binary(&launcher);
-        replica.edit_host(|host| host.checkpoint_every_bytes = 64 << 10);
     }
     operator.open();
     let offer = operator.catalog().current_offer(hours(0, 1).start).unwrap().clone();
@@ -128,13 +127,13 @@ fn reports_of_a_run(aggregator: &Path) -> Vec<String> {
             Bytes::from(sealed.unwrap().0)
         };
         let uploads: Vec<_> = (0..uploads).map(&mut seal).collect();
-        // Each replica opens some, so that whichever leads has both its own records and its peers'.
+        // Each replica opens some, so that whichever counts has both its own records and its peers'.
         for (batch, replica) in uploads.chunks(20).zip(group.replicas.iter().cycle()) {
-            replica.deliver(batch);
+            replica.deliver_known(batch);
         }
         group.save(&uploads[..5]);
     }
-    // One replica comes back from its own snapshot and log, and another from its peers'.
+    // One node comes back from its own disk, and another from its peers'.
     for (replica, is_wiped) in operator.group().replicas.iter().zip([false, true]) {
         replica.process.kill();
         if is_wiped {

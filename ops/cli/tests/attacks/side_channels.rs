@@ -1,6 +1,6 @@
 //! The operator reads a phone's counts from how an aggregator uses memory.
 //!
-//! He surrounds the target's upload with fakes of his own, and counts the aggregators' page faults. A stopwatch would
+//! He surrounds the target's upload with fakes of his own, has enclaves count them under hosts of his own, and counts their page faults. A stopwatch would
 //! show him the same, but it would not give the same answer twice on a busy machine.
 
 use protocol::{Cell, CheckedJob, Domain, Header, Job};
@@ -91,9 +91,10 @@ fn assert_no_better_than_chance(mut guess: impl FnMut(u32) -> bool) {
     );
 }
 
-/// A group that counts several copies of one job.
+/// Three enclaves that count several copies of one job.
 struct Attack {
     operator: Operator,
+    hosts: [(OwnHost, enclave_host::ShardState); 3],
     offer: std::sync::Arc<protocol::CheckedOffer>,
     uploads_sent: std::cell::Cell<usize>,
 }
@@ -109,7 +110,12 @@ impl Attack {
         let operator = Setup { jobs: (0..copies).map(copy).collect(), ..Setup::default() }.start();
         let offer = operator.catalog().current_offer(hours(0, 1).start).unwrap().clone();
         assert_eq!(offer.layout().jobs().len(), copies as usize);
-        Self { operator, offer, uploads_sent: 0.into() }
+        let hosts = [(); 3].map(|()| {
+            let host = OwnHost::start(&operator);
+            let state = host.load(None).unwrap();
+            (host, state)
+        });
+        Self { operator, hosts, offer, uploads_sent: 0.into() }
     }
 
     /// An upload that names `sites` in the copy with each number.
@@ -125,14 +131,17 @@ impl Attack {
             .into()
     }
 
-    /// Delivers `uploads`, and returns the page faults of all three replicas until each has taken them in.
+    /// Has one enclave open `uploads`, and all three count them. Returns their page faults.
     fn page_faults_of(&self, uploads: &[Bytes]) -> u64 {
-        let group = self.operator.group();
-        let page_faults = || group.replicas.iter().map(|replica| replica.process.page_faults()).sum::<u64>();
+        let page_faults = || self.hosts.iter().map(|(host, _)| host.page_faults()).sum::<u64>();
         let before = page_faults();
-        uploads.chunks(64).for_each(|batch| group.save(batch));
+        for batch in uploads.chunks(64) {
+            let sections = self.hosts[0].0.open(batch).unwrap();
+            for (_, state) in &self.hosts {
+                assert_eq!(wait(state.count(sections.clone())).unwrap().first, batch.len() as u64);
+            }
+        }
         self.uploads_sent.update(|sent| sent + uploads.len());
-        group.holds(self.uploads_sent.get());
         page_faults() - before
     }
 }

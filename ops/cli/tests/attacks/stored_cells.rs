@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use deployment::Shape;
-use protocol::{Cell, CohortKey, Domain, Header};
+use protocol::{Cell, Closing, CohortKey, Domain, Hash, Header};
 use transport::Bytes;
 
 use crate::toolkit::{jobs::*, *};
@@ -23,36 +23,44 @@ fn keys_of(upload: u64) -> impl Iterator<Item = CohortKey> {
 }
 
 fn chunk_files(replica: &Replica) -> Vec<std::path::PathBuf> {
-    let folder = replica.process.data_folder().join("sealed/checkpoint");
+    let folder = replica.process.data_folder().join("store/files");
     let files = std::fs::read_dir(folder).into_iter().flatten().flatten();
     files
         .filter(|file| file.metadata().is_ok_and(|it| it.len() > CHUNK_BYTES as u64))
         .map(|it| it.path())
+        .filter(|path| path.extension().is_some_and(|it| it == "v1"))
         .collect()
 }
 
-/// A start ignores a chunk that was written after the manifest, so damage to that one would show nothing.
-fn is_in_checkpoint(chunk: &std::path::Path) -> bool {
-    let written = |path: &std::path::Path| std::fs::metadata(path).and_then(|file| file.modified()).ok();
-    written(chunk).is_some_and(|at| Some(at) < written(&chunk.with_file_name("manifest")))
+/// A chunk that the root with one of the `marks` names. Those of a count that lost the race are soon deleted.
+fn counted_chunk(replica: &Replica, marks: &[Hash]) -> Option<(std::path::PathBuf, Vec<u8>)> {
+    let roots = Vec::from_iter(replica.disk().into_iter().filter(|(path, bytes)| {
+        files::label(path) == Some(files::Label::Root) && marks.contains(&Hash::of(bytes))
+    }));
+    let is_named = |hash: Hash| roots.iter().any(|(_, root)| root.array_windows().any(|it| *it == hash.0));
+    let mut chunks =
+        chunk_files(replica).into_iter().filter_map(|path| Some((path.clone(), std::fs::read(path).ok()?)));
+    chunks.find(|(_, bytes)| is_named(Hash::of(bytes)))
 }
 
 #[test]
 fn p1_stored_cells_outlive_every_disk_in_turn_are_summed_exactly_and_are_then_deleted() {
-    let job =
-        edited(|job| (job.dimensions[0].domain, job.max_cohorts, job.k) = (Domain::Opaque, CELLS as u32, K));
+    let job = edited(|job| {
+        (job.dimensions[0].domain, job.max_cohorts, job.k) = (Domain::Opaque, CELLS as u32, K);
+        (job.slots, job.releases[0].length) = (hours(0, 4), 4);
+    });
     let shape = Shape { groups: 2, ..Shape::default() };
-    let operator = Setup { shape, jobs: vec![job.clone()], ..Setup::default() }.prepare();
+    let operator = Setup { shape, jobs: vec![job.clone()], ..Setup::default() }.start();
     let replicas = || operator.groups.iter().flat_map(|group| &group.replicas);
-    replicas().for_each(|replica| replica.edit_host(|host| host.checkpoint_every_bytes = CHUNK_BYTES as u64));
-    operator.open();
     let offer = operator.catalog().current_offer(hours(0, 1).start).unwrap().clone();
 
     let mut expected = BTreeMap::<CohortKey, Vec<i64>>::new();
     for (number, group) in (0..).zip(&operator.groups) {
         let key = offer.keys().iter().find(|key| u64::from(key.group.0) == number).unwrap();
-        let header = Header { offer: offer.id(), key: key.public, slot: hours(0, 1).start };
+        // A third in each hour.
         let mut seal = |upload: u64| {
+            let slot = hours(0, 1).start.plus((upload % UPLOADS_PER_GROUP * 3 / UPLOADS_PER_GROUP) as u32);
+            let header = Header { offer: offer.id(), key: key.public, slot };
             let count = 1 + upload % 3;
             for key in keys_of(upload) {
                 let sums = expected.entry(key).or_insert(vec![0, 0]);
@@ -68,32 +76,40 @@ fn p1_stored_cells_outlive_every_disk_in_turn_are_summed_exactly_and_are_then_de
         };
         let uploads: Vec<_> =
             (number * UPLOADS_PER_GROUP..).take(UPLOADS_PER_GROUP as usize).map(&mut seal).collect();
+        uploads.chunks(200).flat_map(|batch| [batch; 2]).for_each(|batch| group.save(batch));
+    }
 
-        // A third at a time, with every batch sent twice. After each, another replica loses what it has stored.
-        for (third, replica) in uploads.chunks(uploads.len() / 3).zip(&group.replicas) {
-            third.chunks(200).flat_map(|batch| [batch; 2]).for_each(|batch| group.save(batch));
-            let chunk = find("a chunk on disk", || {
-                // Retries add to the log, and so bring the next checkpoint nearer.
-                group.save(&third[..200]);
-                chunk_files(replica).into_iter().find(|chunk| is_in_checkpoint(chunk))
-            });
+    // After each hour's count, another node of each triple loses what it has stored.
+    for hour in 0..3 {
+        operator.advance_to(hour + 2);
+        let slot = hours(hour, hour + 1).start;
+        until("the count", || {
+            offer.keys().iter().all(|key| operator.catalog().closing(&key.public, slot).is_some())
+        });
+        let catalog = operator.catalog();
+        let marks = Vec::from_iter(offer.keys().iter().map(|key| match catalog.closing(&key.public, slot) {
+            Some(Closing::Frozen { mark, .. }) => mark,
+            other => panic!("hour {hour} was closed as {other:?}"),
+        }));
+        for (number, group) in operator.groups.iter().enumerate() {
+            let replica = &group.replicas[hour as usize];
+            let (chunk, genuine) = find("a chunk on disk", || counted_chunk(replica, &marks));
             replica.process.kill();
             if number == 0 {
                 replica.set_disk(&files::Files::new());
             } else {
-                let mut bytes = std::fs::read(&chunk).unwrap();
+                let mut bytes = genuine.clone();
                 bytes[CHUNK_BYTES / 2] ^= 1;
-                std::fs::write(chunk, bytes).unwrap();
+                std::fs::write(&chunk, bytes).unwrap();
             }
             group.start();
-            assert_eq!(replica.disks_refused(), number as usize);
+            until("the chunk's repair", || std::fs::read(&chunk).is_ok_and(|bytes| bytes == genuine));
         }
-        group.kill();
-        group.start();
-        group.save(&uploads[..1]);
     }
+    operator.groups.iter().for_each(Group::kill);
+    operator.groups.iter().for_each(Group::launch);
 
-    operator.end_first_hour();
+    operator.advance_to(5);
     let release = operator.release(&job, job.slots).unwrap();
     let all = expected.len();
     expected.retain(|_, sums| sums[0] >= K as i64);
@@ -102,5 +118,7 @@ fn p1_stored_cells_outlive_every_disk_in_turn_are_summed_exactly_and_are_then_de
         release.rows.into_iter().map(|row| (row.cohort, row.values)).eq(expected),
         "the totals are wrong"
     );
+    // Until its day ends, a count might begin from the last checkpoint.
+    operator.advance_to(26);
     until("the cells to be deleted", || replicas().all(|replica| chunk_files(replica).is_empty()));
 }

@@ -22,7 +22,7 @@ use crate::toolkit::{
 };
 
 /// The census, over four hours.
-fn job() -> Job {
+pub fn job() -> Job {
     edited(|job| (job.slots, job.releases[0].length) = (hours(0, 4), 4))
 }
 
@@ -37,13 +37,13 @@ fn run(ahead: u32) -> Day {
 }
 
 /// An attacker with some accounts, who seals what he likes.
-struct Stuffer<'a> {
+pub struct Stuffer<'a> {
     operator: &'a Operator,
     offer: std::sync::Arc<CheckedOffer>,
 }
 
 impl<'a> Stuffer<'a> {
-    fn new(operator: &'a Operator) -> Self {
+    pub fn new(operator: &'a Operator) -> Self {
         Self { operator, offer: operator.catalog().current_offer(hours(0, 1).start).unwrap().clone() }
     }
 
@@ -56,7 +56,7 @@ impl<'a> Stuffer<'a> {
     }
 
     /// From the real issuer, under the key of the run that is `ahead` of the offer's, for the challenge of `day`'s run.
-    fn buy(&self, account: &str, ahead: u32, day: Day) -> Vec<u8> {
+    pub fn buy(&self, account: &str, ahead: u32, day: Day) -> Vec<u8> {
         let key = &self.offer.offer().issuers[ahead as usize];
         let blinding =
             Blinding::new(key, &self.operator.trust.digest(), RunLength::DEFAULT.run_of(day)).unwrap();
@@ -70,13 +70,13 @@ impl<'a> Stuffer<'a> {
     }
 
     /// The group that takes `token`.
-    fn home(&self, token: &[u8]) -> usize {
+    pub fn home(&self, token: &[u8]) -> usize {
         let token = self.offer.token_terms(&self.operator.trust).unwrap().check(token).unwrap();
         self.offer.picked(token.lot(self.offer.slots().start.day())).unwrap().group.0 as usize
     }
 
     /// One warning about `site`, and then `token`.
-    fn seal(&self, group: usize, hour: u32, site: u64, token: &[u8]) -> Bytes {
+    pub fn seal(&self, group: usize, hour: u32, site: u64, token: &[u8]) -> Bytes {
         let key = self.offer.keys().iter().find(|key| key.group.0 as usize == group).unwrap();
         let header = Header { offer: self.offer.id(), key: key.public, slot: hours(hour, hour + 1).start };
         let record = self.offer.layout().pack(|_| vec![Cell { cohort: site.into(), counts: vec![1] }]);
@@ -109,7 +109,7 @@ fn is_saved(outcome: Outcome) -> bool {
 }
 
 /// The sites that the job's release shows, once its hours are over.
-fn counted(operator: &Operator) -> std::collections::BTreeMap<u64, i64> {
+pub fn counted(operator: &Operator) -> std::collections::BTreeMap<u64, i64> {
     operator.advance_to(5);
     uploads(&operator.release(&job(), job().slots).unwrap())
 }
@@ -122,52 +122,61 @@ fn a27_a_token_pays_for_one_upload_in_any_slot_or_group_and_whatever_restarts() 
     let home = stuffer.home(&token);
     let group = &operator.groups[home];
     let first = [stuffer.seal(home, 1, 1, &token)];
-    let others = || (1..4).map(|hour| stuffer.seal(home, hour, 666, &token)).collect::<Vec<_>>();
+    // Of those that share the first slot, any one may count.
+    let others = || {
+        (1..4)
+            .map(|hour| stuffer.seal(home, hour, if hour == 1 { 1 } else { 666 }, &token))
+            .collect::<Vec<_>>()
+    };
     let second = others();
     let holds_firm = |replica: usize| {
-        let outcomes = group.replicas[replica].deliver(&[&first[..], &second, &others(), &first].concat());
+        let outcomes =
+            group.replicas[replica].deliver_known(&[&first[..], &second, &others(), &first].concat());
         let code = |outcome| if let service::Outcome::Receipt([code, ..]) = outcome { code } else { u8::MAX };
-        let wanted = [Saved].into_iter().chain([Refused; 6]).chain([Saved]).map(|verdict| verdict as u8);
-        assert_eq!(outcomes.into_iter().map(code).collect::<Vec<_>>(), wanted.collect::<Vec<_>>());
+        assert_eq!(outcomes.into_iter().map(code).collect::<Vec<_>>(), [Saved as u8; 8]);
     };
     (0..3).for_each(holds_firm);
     operator.groups[1 - home].expect(&[stuffer.seal(1 - home, 1, 666, &token)], Refused);
 
-    let leads = |at: &usize| {
-        group.replicas[*at].wait_for("its role", |_| true)["replica"]["role"]
-            == serde_json::json!(replica::Role::Leader)
-    };
-    let leader = find("a leader", || (0..3).find(leads));
-    group.replicas[leader].process.kill();
-    holds_firm((leader + 1) % 3);
-
-    // Once more to a group that has only its checkpoint to remember the token by. The parts are the outline, the log
-    // and the day's ids.
-    group.checkpoint_always();
+    group.replicas[0].process.kill();
+    holds_firm(1);
+    operator.groups[1 - home].save(&others());
     group.kill();
     group.start();
-    for replica in &group.replicas {
-        files::checkpoint_parts(&replica.process.data_folder(), 3);
-    }
-    group.kill();
-    group.start();
-    group.expect(&others(), Refused);
     holds_firm(0);
 
-    // The first upload's slot is closed now, and its token is still spent.
+    // The first upload's slot is closed now. That put the token into a chunk, which the next count reads back from a store.
     operator.advance_to(3);
-    group.holds(0);
+    let header = Upload::parse(&first[0]).unwrap().header;
+    until("the close", || operator.catalog().closing(&header.key, header.slot).is_some());
+    operator.groups.iter().for_each(|group| group.kill());
+    operator.groups.iter().for_each(|group| group.start());
     group.expect(&first, Saved);
-    group.expect(&others()[1..], Refused);
-
-    // The close put the token into a chunk, which a restart reads back from the disk. The slot's cells and its digests are two more.
-    for replica in &group.replicas {
-        files::checkpoint_parts(&replica.process.data_folder(), 6);
-    }
-    group.kill();
-    group.start();
-    group.expect(&others()[1..], Refused);
+    group.expect(&others()[..1], Refused);
+    group.save(&others()[1..]);
     assert_eq!(counted(&operator), once_each([1]));
+}
+
+#[test]
+fn a_tokens_second_uploads_are_exported_once_each_and_retries_are_not() {
+    let operator = start(1);
+    let (stuffer, group) = (Stuffer::new(&operator), operator.group());
+    let [shared, honest] = ["mallory", "alice"].map(|account| stuffer.buy(account, 0, DAY));
+    let sealed = [(1, 1, &shared), (1, 1, &shared), (2, 666, &shared), (1, 2, &honest)];
+    let sealed = sealed.map(|(hour, site, token)| stuffer.seal(0, hour, site, token));
+    (0..3).for_each(|_| group.save(&sealed));
+    assert_eq!(counted(&operator), once_each([1, 2]));
+
+    let exported = |page: String| -> u64 {
+        page.lines()
+            .find_map(|line| line.strip_prefix("tally_second_uploads_total "))
+            .unwrap()
+            .parse()
+            .unwrap()
+    };
+    group.follow(&operator.log());
+    let total = || group.replicas.iter().map(|it| exported(it.metrics())).sum::<u64>();
+    assert_eq!(find("both", || Some(total()).filter(|total| *total >= 2)), 2);
 }
 
 #[test]
@@ -186,7 +195,10 @@ fn a27_a_token_pays_for_one_upload_on_each_day_of_its_run_and_for_none_after() {
         let home = if verdict == Saved { stuffer.home(&token) } else { 0 };
         operator.groups[home].expect(&[stuffer.seal(home, hour, 1, &token)], verdict);
         for (number, group) in operator.groups.iter().enumerate() {
-            group.expect(&[stuffer.seal(number, hour + 1, 666, &token)], Refused);
+            group.expect(
+                &[stuffer.seal(number, hour + 1, 666, &token)],
+                if number == home { verdict } else { Refused },
+            );
         }
     }
     operator.advance_to(24 * (last_day + 1) + 2);
@@ -238,7 +250,7 @@ fn a29_a_token_counts_once_whatever_lists_of_groups_are_logged_by_hand() {
         for stuffer in [&all, &drained, &again] {
             for group in 0..stuffer.offer.keys().len() {
                 let batch: Vec<_> = (0..4).map(|hour| stuffer.seal(group, hour, site, &token)).collect();
-                operator.groups[group].deliver(&batch);
+                operator.groups[group].deliver_known(&batch);
             }
         }
     }
@@ -278,7 +290,7 @@ fn a29_a_token_counts_once_on_a_day_that_is_changed_with_now() {
             for group in offer.keys().iter().map(|key| key.group.0 as usize) {
                 let batch =
                     Vec::from_iter((0..).zip(&tokens).map(|(site, it)| stuffer.seal(group, 0, site, it)));
-                operator.groups[group].deliver(&batch);
+                operator.group().deliver_known(&batch);
             }
         }
     };
@@ -305,7 +317,7 @@ fn a_phone_whose_group_has_left_the_day_keeps_its_warnings_for_a_later_one() {
         site += 1;
         let mut phone = operator.phone(&[site]);
         stock(&operator, &mut phone, &format!("account {site}"));
-        match operator.show(&mut phone, &log, offer) {
+        match operator.show(&mut phone, &operator.log(), offer) {
             Ok(upload) => {
                 operator.groups[1].save(&[upload]);
                 saved.push(site);
@@ -326,39 +338,21 @@ fn a_phone_whose_group_has_left_the_day_keeps_its_warnings_for_a_later_one() {
 }
 
 /// The lists of groups and weights that the offers of `day` name.
-fn lists(operator: &Operator, day: Day) -> BTreeSet<Vec<(u32, u8)>> {
+pub fn lists(operator: &Operator, day: Day) -> BTreeSet<Vec<(u32, u8)>> {
     let list = |offer: &CheckedOffer| offer.weights().map(|(id, weight)| (id.0, weight.get())).collect();
     operator.catalog().offers_during(day.slots()).map(|offer| list(offer)).collect()
 }
 
 #[test]
-fn a29_a_group_that_is_late_at_midnight_gives_no_token_a_second_group() {
+fn a29_a_triple_that_is_away_at_midnight_gives_no_token_a_second_group() {
     let operator = start(2);
-    let (day, both) = (Day(DAY.0 + 2), BTreeSet::from([vec![(0, 50), (1, 50)]]));
-    let has_key = |day: Day, group| {
-        operator.catalog().keys().any(|key| key.slots == day.slots() && key.group.0 == group)
-    };
     operator.groups[1].kill();
-    operator.advance_to(24);
-    until("the punctual group's key", || has_key(day, 0));
-    operator.groups[1].start();
-    until("an offer of both groups", || lists(&operator, day).is_superset(&both));
-    assert_eq!(lists(&operator, day), both);
-
-    // A group that stays away holds the next day up for no more than two hours of the afternoon before. It is then
-    // left out for all of that day.
-    let day = Day(day.0 + 1);
-    operator.groups[1].kill();
-    operator.advance_to(48);
-    until("the punctual group's next key", || has_key(day, 0));
-    operator.advance_to(62);
-    until("an offer without the late group", || !lists(&operator, day).is_empty());
-    operator.groups[1].start();
-    until("the late group's key", || has_key(day, 1));
-    operator.advance_to(72);
-    until("the offer for the day after", || !lists(&operator, Day(day.0 + 1)).is_empty());
-    assert_eq!(lists(&operator, day), [vec![(0, 50)]].into());
-    assert_eq!(lists(&operator, Day(day.0 + 1)), both);
+    for days in 1..3 {
+        operator.advance_to(24 * days);
+        let day = Day(DAY.0 + days + 1);
+        until("the next day's offer", || !lists(&operator, day).is_empty());
+        assert_eq!(lists(&operator, day), [vec![(0, 50), (1, 50)]].into());
+    }
 }
 
 #[test]
@@ -366,8 +360,10 @@ fn a29_a_group_that_is_drained_or_loses_its_disks_gives_no_token_a_second_group(
     let operator = start(2);
     let (first_keys, both) = (operator.offer().keys, BTreeSet::from([vec![(0, 50), (1, 50)]]));
     tally(&operator, &["group", "drain", "0"]);
-    operator.roll_back(&[(); 3].map(|()| files::Files::new()));
-    operator.group().start();
+    // Every node holds every shard's keys.
+    operator.groups.iter().for_each(|group| group.kill());
+    operator.groups.iter().flat_map(|group| &group.replicas).for_each(|it| it.set_disk(&files::Files::new()));
+    operator.groups.iter().for_each(|group| group.launch());
     until("other keys", || operator.offer().keys != first_keys);
     operator.advance_to(24);
     until("the third day's offer", || !lists(&operator, Day(DAY.0 + 2)).is_empty());
@@ -377,7 +373,10 @@ fn a29_a_group_that_is_drained_or_loses_its_disks_gives_no_token_a_second_group(
 
 #[test]
 fn a30_a_group_that_loses_its_disks_takes_a_token_once_more_and_reports_the_loss() {
-    let operator = start(1);
+    let later =
+        edited(|job| (job.name, job.slots, job.releases[0].length) = ("later".into(), hours(2, 4), 2));
+    let shape = Shape { tokens: true, ..Shape::default() };
+    let operator = Setup { shape, jobs: vec![job(), later.clone()], ..Setup::default() }.start();
     let before = Stuffer::new(&operator);
     let token = before.buy("mallory", 0, DAY);
     operator.group().save(&[before.seal(0, 0, 1, &token)]);
@@ -385,11 +384,12 @@ fn a30_a_group_that_loses_its_disks_takes_a_token_once_more_and_reports_the_loss
     operator.group().start();
     until("a new key", || operator.offer().keys != before.offer.offer().keys);
     let after = Stuffer::new(&operator);
-    operator.group().follow(&operator.log());
-    operator.group().save(&[after.seal(0, 1, 2, &token)]);
-    operator.group().expect(&[1, 2].map(|hour| after.seal(0, hour, 666, &token)), Refused);
+    operator.end_first_hour();
+    operator.group().gateway.lost_close();
+    operator.group().save(&[(2, 2), (2, 2), (3, 666)].map(|(hour, site)| after.seal(0, hour, site, &token)));
     operator.advance_to(5);
     assert_eq!(operator.release(&job(), job().slots).err(), Some(front::api::ReleaseStanding::Lost));
+    assert_eq!(uploads(&operator.release(&later, later.slots).unwrap()), once_each([2]));
 }
 
 /// The only record of the tokens that were spent is on the disks that are lost.
@@ -478,28 +478,40 @@ fn a32_all_that_issuer_and_front_see_fits_any_account_to_any_upload() {
     let operator = start(1);
     let key = operator.offer().issuers[0].clone();
     let accounts = ["account-of-alice", "account-of-bob", "account-of-carol", "account-of-dave"];
-    let (mut signed, mut tokens, mut fetches, mut check_ins) = (vec![], vec![], vec![], vec![]);
-    for account in accounts {
-        let mut phone = operator.phone(&[1]);
-        let fetch = stock(&operator, &mut phone, account);
-        let todays =
-            |(request, _): &&(Request, Response)| request.path == format!("{TOKENS_PATH}/{}", run(0).0);
-        signed.extend(fetch.iter().filter(todays).find_map(|(_, response)| response.clone()));
-        fetches.extend(fetch);
-        // Only the phone knows this. A token holds its key's id, 66 bytes in.
-        let state = phone.clone().into_storage().read(File::State).unwrap().unwrap();
-        let is_token = |bytes: &&[u8]| bytes[..2] == [0, 2] && bytes[66..98] == key.id().0;
-        tokens.push(state.windows(TOKEN_BYTES).find(is_token).unwrap().to_vec());
-        let mut seen = Vec::new();
-        let mut watch = |request: &Request| {
-            assert_ne!(request.to, Destination::Issuer, "the time of this request would name the account");
-            let response = find("the front", || operator.front(request));
-            seen.push((request.clone(), Some(response.clone())));
-            Some(response)
-        };
-        assert!(is_saved(phone.check_in_with(operator.now(), &mut watch).unwrap()));
-        check_ins.push(seen);
-    }
+    let mut attempts = 0..;
+    // Nodes log their segments at times of their own, and a phone's requests name the log's size.
+    let (signed, tokens, mut fetches, check_ins) = find("four phones that meet the same log", || {
+        let (mut signed, mut tokens, mut fetches, mut check_ins) = (vec![], vec![], vec![], vec![]);
+        let (attempt, mut sizes) = (attempts.next()?, BTreeSet::new());
+        for account in accounts {
+            let mut phone = operator.phone(&[1]);
+            let fetch = stock(&operator, &mut phone, &format!("{account}-{attempt}"));
+            sizes.insert(phone.checkpoint()?.0.size);
+            let todays =
+                |(request, _): &&(Request, Response)| request.path == format!("{TOKENS_PATH}/{}", run(0).0);
+            signed.extend(fetch.iter().filter(todays).find_map(|(_, response)| response.clone()));
+            fetches.extend(fetch);
+            // Only the phone knows this. A token holds its key's id, 66 bytes in.
+            let state = phone.clone().into_storage().read(File::State).unwrap().unwrap();
+            let is_token = |bytes: &&[u8]| bytes[..2] == [0, 2] && bytes[66..98] == key.id().0;
+            tokens.push(state.windows(TOKEN_BYTES).find(is_token).unwrap().to_vec());
+            let mut seen = Vec::new();
+            let mut watch = |request: &Request| {
+                assert_ne!(
+                    request.to,
+                    Destination::Issuer,
+                    "the time of this request would name the account"
+                );
+                let response = find("the front", || operator.front(request));
+                seen.push((request.clone(), Some(response.clone())));
+                Some(response)
+            };
+            assert!(is_saved(phone.check_in_with(operator.now(), &mut watch).unwrap()));
+            check_ins.push(seen);
+            sizes.insert(phone.checkpoint()?.0.size);
+        }
+        (sizes.len() == 1).then_some((signed, tokens, fetches, check_ins))
+    });
 
     // The front sees the same of every phone, but for ciphertext.
     let outline = |(request, _): &(Request, Response)| {
@@ -549,6 +561,11 @@ fn a33_two_days_without_the_issuer_stop_no_phone_that_fetched_ahead() {
     let first_day = run(1).0 - DAY.0 - 2;
     let log = operator.advance_to(24 * first_day);
     find("the day's offer", || Some(operator.catalog().current_offer(protocol::Slot::at(log.time))?.id()));
+    let view = Request::get(
+        format!("/v1/view/{}", operator.append(&[Entry::Nonce(Default::default())]).checkpoint.size),
+        0,
+    );
+    find("the front to show that day", || operator.front(&view));
     stock(&operator, &mut ahead, "alice");
     let issuer = operator.cluster.with_role(Role::Issuer).next().unwrap();
     issuer.kill();

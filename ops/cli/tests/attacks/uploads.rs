@@ -28,7 +28,12 @@ fn a8_a_relabelled_or_reframed_upload_does_not_open() {
         Entry::Offer(Offer { slots: hours(0, 12), keys, jobs: vec![id(&job)], ..base.clone() })
     };
     let (private, exact) = (offer(noisy("private")), offer(census()));
-    let log = operator.append(&[second.clone(), private.clone(), exact.clone()]);
+    let log = operator.append(&[
+        Entry::Chip(group.replicas[0].chip().chip.certificate().clone()),
+        second.clone(),
+        private.clone(),
+        exact.clone(),
+    ]);
     group.follow(&log);
     let target =
         operator.show(&mut operator.phone_with(Limits::default(), &[1]), &log, private.id()).unwrap();
@@ -53,7 +58,7 @@ fn a8_a_relabelled_or_reframed_upload_does_not_open() {
         [&target[..], &[0]].concat().into(),
         target.slice(..target.len() - 1),
     ];
-    assert_eq!(group.deliver(&forgeries), [Outcome::Invalid; 6]);
+    assert_eq!(group.deliver_known(&forgeries), [Outcome::Invalid; 6]);
     group.save(&[relabel(header), target.clone(), willing]);
     group.holds(2);
     operator.end_first_hour();
@@ -122,7 +127,7 @@ fn a10_an_upload_replayed_after_the_clocks_have_expired_its_id_is_not_counted_ag
     group.gateway.show(Some(morning));
     group.start();
     until("the group to be shown the morning", || group.gateway.times_shown() > 1);
-    assert!(group.replicas.iter().all(|replica| replica.try_deliver(&upload).is_err()), "it opens nothing");
+    assert!(group.replicas.iter().all(|replica| replica.leaves_unopened(&upload)), "it opens nothing");
 
     group.gateway.show(None);
     operator.advance_to(3);
@@ -144,21 +149,18 @@ fn a21_however_the_host_batches_and_races_an_upload_it_counts_once() {
             group.replicas.iter().flat_map(|replica| batches.iter().map(move |batch| (replica, batch)))
         {
             scope.spawn(move || {
-                assert!(replica.deliver(batch).iter().all(|outcome| matches!(outcome, Outcome::Receipt(_))))
+                assert!(
+                    replica.deliver_known(batch).iter().all(|outcome| matches!(outcome, Outcome::Receipt(_)))
+                )
             });
         }
     });
-    // Once more to a group that has only its checkpoint to remember them by.
-    group.checkpoint_always();
-    group.kill();
-    group.start();
-    group
-        .replicas
-        .iter()
-        .for_each(|replica| drop(files::checkpoint_parts(&replica.process.data_folder(), 3)));
     group.kill();
     group.start();
     group.save(&sealed);
     operator.end_first_hour();
+    // Once more to nodes that have only a checkpoint to remember them by.
+    group.holds(0);
+    group.save(&sealed);
     assert_eq!(uploads(&operator.census().unwrap()), once_each(0..20));
 }

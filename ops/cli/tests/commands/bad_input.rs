@@ -153,25 +153,17 @@ fn nodes_whose_copies_of_their_build_are_damaged_fetch_it_whatever_is_installed(
 }
 
 #[test]
-fn a_rebuilt_aggregator_is_kept_from_a_raft_groups_data() {
-    let site = Site::initialised_with("--core raft");
-    site.forget_own_builds();
-    site.up().signal(Signal::INT);
-    let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
-    fs::write(site.path("rebuilt"), [&binary[..], b"changed"].concat()).unwrap();
-    // With their copies of the old build, they would run those.
-    for replica in 1..=3 {
-        let machine = site.deployment().machine(&format!("aggregator-0-{replica}"));
-        fs::write(deployment::kept_build(&machine.data(deployment::Role::Aggregator)), "damaged").unwrap();
+fn a_request_for_raft_names_the_bridge_and_one_for_segments_is_taken() {
+    let site = Site::initialised_with("--core segments");
+    for line in
+        ["init --dir other", "group add", "upgrade new --commit two", "bench", "fleet --workload none"]
+    {
+        site.fails(&format!("{line} --core raft"), "commit 2163fe1d, the bridge");
     }
-    up_fails(&site, "up --aggregator rebuilt", &["is sealed to build", &Hash::of(&binary).to_string()]);
-    site.up().signal(Signal::INT);
-
-    for replica in 1..=3 {
-        let machine = site.deployment().machine(&format!("aggregator-0-{replica}"));
-        fs::remove_dir_all(machine.data(deployment::Role::Aggregator)).unwrap();
-    }
-    site.start("up --aggregator rebuilt").wait_for("Ready at");
+    let topology = fs::read_to_string(site.path("tally-local/admin/topology.toml")).unwrap();
+    fs::write(site.path("old.toml"), topology.replace(r#"core = "segments""#, r#"core = "raft""#)).unwrap();
+    site.fails("init --topology old.toml --dir other", "commit 2163fe1d, the bridge");
+    assert!(!site.path("other").exists());
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use deployment::{Binaries, Cluster, Core, Deployment, Loopback, Process, Shape, Topology};
+use deployment::{Binaries, Cluster, Deployment, Loopback, Process, Shape, Topology};
 use front::api::{ReleaseStanding, ReleaseSummary, Role};
 use platform::ClockPlan;
 use protocol::{Catalog, Day, Hash, Slot};
@@ -34,18 +34,9 @@ fn wait_for_row(site: &Site, line: &str, words: &str) -> String {
 
 #[test]
 fn an_upgraded_triple_is_replaced_and_then_stopped_once_its_releases_are_out() {
-    upgrade_and_remove_the_first_group(Core::Segments);
-}
-
-#[test]
-fn an_upgrade_ends_with_the_raft_group_stopped_once_its_releases_are_out() {
-    upgrade_and_remove_the_first_group(Core::Raft);
-}
-
-fn upgrade_and_remove_the_first_group(core: Core) {
     let site = Site::empty();
     set_day(&site, 0);
-    site.ok(&format!("init --address {} --test-clock clock.json --core {core}", site.loopback.address()));
+    site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
     fs::write(site.path("unread.sql"), UNREAD).unwrap();
     fs::write(site.path("what-people-did.sql"), WEEKLY).unwrap();
     let mut up = site.up();
@@ -67,14 +58,8 @@ fn upgrade_and_remove_the_first_group(core: Core) {
     fs::write(site.path("new"), [&binary[..], b"!"].concat()).unwrap();
     let mut said = site.ok("upgrade new --commit two --core segments");
     let new = Hash::of(&fs::read(site.path("new")).unwrap()).short();
-    // An upgrade gives nodes no successors, and their shard the new build.
-    let (switch, last_build) = match core {
-        Core::Raft => ("once its groups serve".to_owned(), &old),
-        Core::Segments => {
-            said += &["group add --weight 80", "group drain 0"].map(|line| site.ok(line)).concat();
-            (format!("Uploads go to build {new} from 2030-01-03 00:00"), &new)
-        }
-    };
+    said += &["group add --weight 80", "group drain 0"].map(|line| site.ok(line)).concat();
+    let switch = format!("Uploads go to build {new} from 2030-01-03 00:00");
     assert!(said.contains("Group 1 is ready, and will serve from 2030-01-03 00:00"), "{said}");
     assert!(said.contains("Group 0 is offered until 2030-01-03 00:00"), "{said}");
     wait_for_row(&site, "group list", "1 ready");
@@ -93,8 +78,7 @@ fn upgrade_and_remove_the_first_group(core: Core) {
 
     // Its keys have closed by then, but the job's first weekly release is still to come.
     set_day(&site, 3);
-    let list =
-        wait_for_row(&site, "group list", &format!("0 draining 3 {last_build} is needed by 1 release(s)"));
+    let list = wait_for_row(&site, "group list", &format!("0 draining 3 {new} is needed by 1 release(s)"));
     assert!(list.contains("soon after 2030-01-10 00:00"), "{list}");
     site.fails("group remove 0", "still needed");
     site.ok("job retire what-people-did");
@@ -152,24 +136,15 @@ fn upgrade_and_remove_the_first_group(core: Core) {
 
 #[test]
 fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
-    retire_after_an_upgrade(Core::Segments, "Uploads go to build", "0 serving");
-}
-
-#[test]
-fn a_raft_groups_build_that_is_retired_after_an_upgrade_is_offered_no_more() {
-    retire_after_an_upgrade(Core::Raft, "Group 0 is offered until", "1 serving");
-}
-
-fn retire_after_an_upgrade(core: Core, said_of_the_upgrade: &str, row_at_the_end: &str) {
     let site = Site::empty();
     set_day(&site, 0);
-    site.ok(&format!("init --address {} --test-clock clock.json --core {core}", site.loopback.address()));
+    site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
     let _up = site.up();
     let old = site.ok("build publish --commit one")["Build ".len()..][..12].to_owned();
     wait_for_row(&site, "group list", &format!("0 serving 3 {old}"));
     let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
     fs::write(site.path("new"), [&binary[..], b"!"].concat()).unwrap();
-    assert!(site.ok("upgrade new --commit two --core segments").contains(said_of_the_upgrade));
+    assert!(site.ok("upgrade new --commit two --core segments").contains("Uploads go to build"));
     let deployment = Deployment::open(site.path("tally-local")).unwrap();
     // Nobody is paged for a group that only waits for its first day.
     let monitor = transport::Client::holding(deployment.operator_token().unwrap().for_metrics());
@@ -213,7 +188,7 @@ fn retire_after_an_upgrade(core: Core, said_of_the_upgrade: &str, row_at_the_end
         Ok(said) | Err(said) => Err(said),
     });
     set_day(&site, 2);
-    wait_for_row(&site, "group list", row_at_the_end);
+    wait_for_row(&site, "group list", "0 serving");
 }
 
 #[test]

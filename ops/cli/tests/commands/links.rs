@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use deployment::{Binaries, Cluster, Core, Link, Options, Role, Service, Shape, Topology, init};
+use deployment::{Binaries, Cluster, Link, Options, Role, Service, Shape, Topology, init};
 use platform::ClockPlan;
 use protocol::Day;
 use tokio::{
@@ -96,12 +96,13 @@ pub async fn until_prometheus_scrapes_all_over_tls(site: &Site) {
     .await;
 }
 
-async fn assert_a_capture_shows_no_secret(core: Core) {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_capture_of_every_link_shows_no_token_and_no_released_number() {
     use Role::{Aggregator, Front, Issuer, Ledger, Relay, Witness};
     let (site, capture, midnight) = (Site::empty(), Capture::default(), FIRST_DAY.slots().start.time());
     let set_clock = |time| ClockPlan::starting_now(time, 1.0).write(site.path("clock.json")).unwrap();
     set_clock(midnight - 12 * 3600);
-    let shape = Shape { tokens: true, relays: 1, core, ..Shape::default() };
+    let shape = Shape { tokens: true, relays: 1, ..Shape::default() };
     let options = Options {
         clock_plan: Some(site.path("clock.json")),
         dial: Some(&mut |link| tap(link, capture.clone())),
@@ -152,19 +153,9 @@ async fn assert_a_capture_shows_no_secret(core: Core) {
     let among_peers = [
         (Ledger, Ledger, Service::Peers),
         (Aggregator, Aggregator, Service::Partials),
-        (Aggregator, Aggregator, if core == Core::Raft { Service::Peers } else { Service::Main }),
+        (Aggregator, Aggregator, Service::Main),
     ];
     for kind in busy.map(|(from, to)| (from, to, Service::Main)).into_iter().chain(among_peers) {
         assert!(used.contains(&kind), "nothing went by {kind:?}");
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_capture_of_every_link_shows_no_token_and_no_released_number() {
-    assert_a_capture_shows_no_secret(Core::Raft).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_with_nodes() {
-    assert_a_capture_shows_no_secret(Core::Segments).await;
 }

@@ -1,11 +1,9 @@
 //! The commands of `docs/changing.md` when they are interrupted, given at the same time, or given the wrong thing.
 
-mod raft;
-
 use std::{fs, path::Path, process::Command, time::Duration};
 
 use configuration::Configuration;
-use deployment::{Binaries, Cluster, Core, Options, Phase, Role, Shape, Survey, Topology, init, read_toml};
+use deployment::{Binaries, Cluster, Options, Role, Shape, Survey, Topology, init, read_toml};
 use endorsing::Signer;
 use front::api;
 use platform::{ClockPlan, Seed};
@@ -209,7 +207,7 @@ fn an_upgrade_uses_the_token_that_it_is_given() {
 async fn an_upgrade_waits_for_as_many_endorsers_as_the_ledger_demands() {
     let parties = [1, 2, 3].map(|seed| Signer::new(&[seed; 32]));
     let keys = parties.iter().enumerate().map(|(at, it)| (format!("party-{at}"), it.key())).collect();
-    let stage = Stage::made(Core::Segments, 1, Some(Endorsers { quorum: 2, keys }));
+    let stage = Stage::made(1, Some(Endorsers { quorum: 2, keys }));
     let (site, deployment) = (&stage.site, stage.site.deployment());
     // As from step 2 of "Replace an endorser" until step 4, while `public/endorsers.toml` still says 2.
     stage.cluster.start_all().unwrap();
@@ -241,7 +239,7 @@ async fn an_upgrade_waits_for_as_many_endorsers_as_the_ledger_demands() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_that_has_lost_its_disks_still_knows_that_a_first_group_was_removed() {
-    let stage = Stage::made(Core::Segments, 2, None);
+    let stage = Stage::made(2, None);
     stage.start_group(None);
     let ledger = stage.site.deployment().ledger().unwrap();
     persist(async || ledger.edit(|config| _ = config.drained.insert(GroupId(1))).await).await;
@@ -532,7 +530,7 @@ async fn short_requests_that_name_a_large_file_take_only_so_much_of_a_fronts_mem
 
 #[test]
 fn an_update_brings_a_machine_the_endorsements_of_its_own_chip_and_of_no_other() {
-    let (stage, name) = (Stage::made(Core::Segments, 1, None), "aggregator-0-1");
+    let (stage, name) = (Stage::made(1, None), "aggregator-0-1");
     let site = &stage.site;
     let source = site.deployment().machine(name);
     assert!(
@@ -667,15 +665,15 @@ async fn a_copy_of_the_folder_misses_a_group_that_only_the_log_still_knows() {
 /// Its machines have not started, but any node may have given its shard a key.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_groups_number_is_not_given_again_after_the_ledgers_disks_are_lost_and_the_folder_restored() {
-    match add_a_group_before_and_after_a_restore(Core::Segments).await {
+    match add_a_group_before_and_after_a_restore().await {
         Ok(id) => assert_eq!(id, GroupId(2)),
         Err(refusal) => assert!(refusal.to_string().contains("topology lacks group 1"), "{refusal}"),
     }
 }
 
 /// Returns the second group's number.
-async fn add_a_group_before_and_after_a_restore(core: Core) -> anyhow::Result<GroupId> {
-    let stage = Stage::serving_on(core, 1);
+async fn add_a_group_before_and_after_a_restore() -> anyhow::Result<GroupId> {
+    let stage = Stage::serving(1);
     drop(stage.survey_from_a_copy().await);
     assert_eq!(stage.survey().await.add_group(&[], Default::default()).await.unwrap().id, GroupId(1));
     stage.lose_the_disks();
@@ -981,13 +979,13 @@ impl Stage {
     }
 
     /// Nothing is started. The file `new` is another build.
-    fn made(core: Core, groups: u8, endorsers: Option<Endorsers>) -> Self {
+    fn made(groups: u8, endorsers: Option<Endorsers>) -> Self {
         let site = Site::empty();
         ClockPlan::starting_now(DAY.slots().start.plus(1).time(), 1.0)
             .write(site.path("clock.json"))
             .unwrap();
         fs::write(site.path("new"), new_build()).unwrap();
-        let shape = Shape { core, groups, tokens: true, ..Shape::default() };
+        let shape = Shape { groups, tokens: true, ..Shape::default() };
         let topology = Topology { endorsers, ..Topology::local(shape, &site.loopback.address()) };
         let options =
             Options { no_noise_jobs: true, clock_plan: Some(site.path("clock.json")), ..Options::default() };
@@ -996,11 +994,7 @@ impl Stage {
     }
 
     fn serving(groups: u8) -> Self {
-        Self::serving_on(Core::Segments, groups)
-    }
-
-    fn serving_on(core: Core, groups: u8) -> Self {
-        let stage = Self::made(core, groups, None);
+        let stage = Self::made(groups, None);
         stage.cluster.start_all().unwrap();
         eventually(|| stage.site.run("build publish --commit one"));
         (0..groups).for_each(|group| stage.wait_for("group list", &format!("{group} serving")));

@@ -114,8 +114,7 @@ async fn every_node_gives_what_the_alerts_read_to_a_token_that_can_do_no_more() 
         words.filter(|word| word.starts_with("tally_") && !word.ends_with('_')).map(str::to_owned).collect()
     };
     let wanted = words(&[read("deploy/alerts.yml"), read("deploy/dashboard.json"), manual].concat());
-    // Only Raft groups give that one.
-    assert_eq!(Vec::from_iter(wanted.difference(&words(&pages))), ["tally_counted_uploads_total"]);
+    assert_eq!(Vec::from_iter(wanted.difference(&words(&pages))), [""; 0]);
 
     for process in cluster.processes().iter() {
         let log = fs::read_to_string(process.log_path()).unwrap();

@@ -150,22 +150,6 @@ fn an_old_copy_of_the_folder_brings_back_no_lost_node() {
 }
 
 #[test]
-fn an_old_copy_of_the_folder_drops_no_mark_of_a_raft_groups_lost_machine() {
-    let (stage, elsewhere) = (Stage::serving("--core raft"), Loopback::reserve().unwrap());
-    stage.copy("tally-local", "backup");
-    stage.cluster.process("aggregator-0-3").unwrap().kill();
-    stage.insist("machine lost aggregator-0-3");
-    let another = format!("machine replace relay-1 --address {}", elsewhere.address());
-    stage.site.fails(&format!("{another} --dir backup"), "aggregator-0-3 has since been declared lost");
-
-    // A machine that has not been given the file without the mark is no sign of an old copy.
-    let marked = fs::read(stage.file("ledger-1", "moves.txt")).unwrap();
-    stage.site.ok("machine replace aggregator-0-3");
-    fs::write(stage.file("ledger-1", "moves.txt"), marked).unwrap();
-    stage.site.ok(&another);
-}
-
-#[test]
 fn a_line_that_leads_to_a_proxy_is_no_sign_of_an_old_copy() {
     let stage = Stage::serving("");
     let line = format!(

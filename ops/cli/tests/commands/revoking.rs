@@ -27,8 +27,9 @@ fn until_revoked(stage: &Stage, token: &RoleToken, (name, server): (&str, Party)
 }
 
 /// No server restarts after `retire`, so each one's file still has the old tokens.
-fn assert_every_server_refuses_every_old_token(core: &str) {
-    let stage = Stage::serving(&format!("--core {core}"));
+#[test]
+fn every_server_refuses_every_old_token_as_soon_as_it_is_revoked() {
+    let stage = Stage::serving("");
     let old = stage.site.deployment().operator_token().unwrap();
     ["add", "switch"].into_iter().for_each(|step| stage.rotate(step));
     stage.insist("status");
@@ -74,16 +75,6 @@ fn assert_every_server_refuses_every_old_token(core: &str) {
         }
     }
     stage.check_in();
-}
-
-#[test]
-fn every_server_refuses_every_old_token_as_soon_as_it_is_revoked() {
-    assert_every_server_refuses_every_old_token("raft");
-}
-
-#[test]
-fn nodes_do_so_too() {
-    assert_every_server_refuses_every_old_token("segments");
 }
 
 #[test]
@@ -195,8 +186,8 @@ fn first_answer(stage: &Stage, token: &RoleToken, (name, server): (&str, Party))
 }
 
 /// With the first operator's token, which has been revoked, and a copy in `backup` from before that.
-fn rotated(core: &str) -> (Stage, RoleToken) {
-    let stage = Stage::serving(&format!("--core {core}"));
+fn rotated() -> (Stage, RoleToken) {
+    let stage = Stage::serving("");
     let old = stage.site.deployment().operator_token().unwrap();
     stage.copy("tally-local", "backup");
     ["add", "switch", "retire"].into_iter().for_each(|step| stage.rotate(step));
@@ -211,8 +202,9 @@ fn restore_machine(stage: &Stage, name: &str) {
     process.start().unwrap();
 }
 
-fn assert_restored_machines_refuse_revoked_tokens(core: &str) {
-    let (stage, old) = rotated(core);
+#[test]
+fn a_machine_with_an_old_file_and_no_log_refuses_revoked_tokens() {
+    let (stage, old) = rotated();
     for server in SERVERS.into_iter().rev() {
         restore_machine(&stage, server.0);
         until_revoked(&stage, &old, server, "/metrics");
@@ -220,19 +212,9 @@ fn assert_restored_machines_refuse_revoked_tokens(core: &str) {
 }
 
 #[test]
-fn a_machine_with_an_old_file_and_no_log_refuses_revoked_tokens() {
-    assert_restored_machines_refuse_revoked_tokens("raft");
-}
-
-#[test]
-fn a_node_with_an_old_file_and_no_log_does_so_too() {
-    assert_restored_machines_refuse_revoked_tokens("segments");
-}
-
-#[test]
 #[should_panic(expected = "it admits the revoked token")]
 fn known_issue_rs6_a_restored_machine_that_reaches_no_ledger_admits_revoked_tokens() {
-    let (stage, old) = rotated("segments");
+    let (stage, old) = rotated();
     stage.cluster.with_role(Role::Ledger).for_each(|replica| replica.kill());
     restore_machine(&stage, SERVERS[1].0);
     assert!(!first_answer(&stage, &old, SERVERS[1]).is_empty(), "it admits the revoked token");

@@ -78,10 +78,10 @@ fn the_table_has_every_route_in_the_source() {
 }
 
 impl Rotated {
-    async fn start(core: &str) -> Self {
+    async fn start() -> Self {
         let site = Site::empty();
         let address = site.loopback.address();
-        site.ok(&format!("init --address {address} --core {core} --dir draft"));
+        site.ok(&format!("init --address {address} --dir draft"));
         let keeper = |n| {
             format!("[[machine]]\nname = 'keeper-{n}'\naddress = '{address}'\nkeeper = {{ port = 739{n} }}\n")
         };
@@ -228,23 +228,14 @@ const PORTS: [(&str, &str); 8] = [
     ("keeper", "keeper-1"),
 ];
 
-async fn assert_the_table_holds(core: &str, ports: &[(&str, &str)]) {
-    let (deployment, mut wrong) = (Rotated::start(core).await, Vec::new());
-    for (port, name) in ports {
-        wrong.extend(deployment.probe(port, name).await);
-    }
-    assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn every_route_admits_the_tokens_in_the_table_and_no_others() {
     for port in table().iter().flat_map(|route| route.ports.split(',')) {
-        assert!(port == "host" || PORTS.iter().any(|it| it.0 == port), "nothing probes {port}");
+        assert!(PORTS.iter().any(|it| it.0 == port), "nothing probes {port}");
     }
-    assert_the_table_holds("segments", &PORTS).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn so_does_every_route_of_a_raft_host() {
-    assert_the_table_holds("raft", &[("host", "aggregator-0-1")]).await;
+    let (deployment, mut wrong) = (Rotated::start().await, Vec::new());
+    for (port, name) in PORTS {
+        wrong.extend(deployment.probe(port, name).await);
+    }
+    assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
 }

@@ -31,15 +31,3 @@ fn a_front_that_cannot_ask_the_ledger_calls_no_token_wrong() {
     stage.cluster.with_role(deployment::Role::Ledger).for_each(|replica| replica.kill());
     stage.site.fails("job list --token one-that-was-made-a-moment-ago", "HTTP 503");
 }
-
-#[test]
-fn a_witness_that_can_write_no_watermark_is_not_ready() {
-    let stage = Stage::serving("--core raft");
-    let folder = stage.cluster.process("witness-2").unwrap().data_folder();
-    fs::rename(folder.join("watermarks"), folder.join("gone")).unwrap();
-    crate::site::eventually(|| {
-        stage.check_in();
-        if stage.is_ready("witness-2") { Err("it is ready".into()) } else { Ok(()) }
-    });
-    until_status_blames(&stage.site, &["witness-2: it cannot write its watermarks"]);
-}

@@ -1,6 +1,6 @@
 //! One machine at a time is made sick. Phones must be saved wherever it has a spare, and `tally status` must name it.
 //!
-//! `make test` plays a few cases. `make sicknesses` gives every role every sickness, on both cores.
+//! `make test` plays a few cases. `make sicknesses` gives every role every sickness.
 
 use std::{
     collections::BTreeMap,
@@ -14,7 +14,7 @@ use std::{
 
 use axum::Router;
 use deployment::{
-    Binaries, Cluster, Core, Link, Operator, Options, Process, Role, Service, Shape, Topology, init,
+    Binaries, Cluster, Link, NODE_FILE, Operator, Options, Process, Role, Service, Shape, Topology, init,
 };
 use fleet::{Links, VolatileDisks};
 use platform::ClockPlan;
@@ -64,10 +64,9 @@ const ALL: [Sickness; 9] = [
     StartOnReadOnlyDisk,
 ];
 
-/// A deployment with a spare for every role but the issuer. With nodes, its keepers run alone.
+/// A deployment with a spare for every role but the issuer. Its keepers run alone.
 struct Ward {
     stage: Stage,
-    core: Core,
     links: Links,
     disks: VolatileDisks,
     /// Each node's settings before the rotation, if there was one.
@@ -82,15 +81,14 @@ struct Case {
 }
 
 impl Ward {
-    fn open(core: Core, rotates: bool) -> Self {
+    fn open(rotates: bool) -> Self {
         let (site, mut links) = (Site::with_a_clock_at_noon(), Links::default());
         let mut dial = |Link { from, to, service, .. }: Link<'_>| {
             let ends = vec![from.name.clone(), to.name.clone()];
             links.proxy(to.address(service), ends, Duration::ZERO).unwrap().to_string()
         };
-        let shape = Shape { fronts: 2, relays: 2, tokens: true, core, ..Shape::default() };
-        let topology = Topology::local(shape, &site.loopback.address());
-        let topology = if core == Core::Segments { topology.with_local_keepers() } else { topology };
+        let shape = Shape { fronts: 2, relays: 2, tokens: true, ..Shape::default() };
+        let topology = Topology::local(shape, &site.loopback.address()).with_local_keepers();
         let clock_plan = Some(site.path("clock.json"));
         let options = Options { clock_plan, dial: Some(&mut dial), ..Options::default() };
         let deployment = init(&topology, site.path("tally-local"), options).unwrap();
@@ -103,13 +101,13 @@ impl Ward {
         if rotates {
             ["add", "switch", "retire"].into_iter().for_each(|step| stage.rotate(step));
         }
-        Self { stage, core, links, disks, backups, models: 0.into() }
+        Self { stage, links, disks, backups, models: 0.into() }
     }
 
     /// The one that others depend on most: a leader, or else the first.
     fn patient(&self, role: Role) -> &Process {
         let Stage { cluster, runtime, site, .. } = &self.stage;
-        if role != Role::Ledger && (role, self.core) != (Role::Aggregator, Core::Raft) {
+        if role != Role::Ledger {
             return cluster.with_role(role).next().unwrap();
         }
         // The cluster's own token is from before the rotation.
@@ -261,18 +259,13 @@ impl Ward {
 
 fn file(stage: &Stage, process: &Process) -> PathBuf {
     let (node, deployment) = (process.node(), stage.site.deployment());
-    let (folder, core) =
-        (deployment.machine(&node.machine), if node.writes_segments() { Core::Segments } else { Core::Raft });
-    if node.role == Role::Aggregator {
-        folder.path().join(core.host_file())
-    } else {
-        folder.config(node.role)
-    }
+    let folder = deployment.machine(&node.machine);
+    if node.role == Role::Aggregator { folder.path().join(NODE_FILE) } else { folder.config(node.role) }
 }
 
 #[test]
 fn rc4_a_front_starts_and_serves_on_a_disk_that_hangs() {
-    let ward = Ward::open(Core::Segments, false);
+    let ward = Ward::open(false);
     ward.stage.cluster.process("front-2").unwrap().kill();
     ward.infect(ward.patient(Role::Front), StartOnHungDisk);
     ward.stage.check_in();
@@ -281,7 +274,7 @@ fn rc4_a_front_starts_and_serves_on_a_disk_that_hangs() {
 
 #[test]
 fn dl5_a_lone_keeper_is_named_if_its_line_is_slow_or_its_disk_hangs() {
-    let ward = Ward::open(Core::Segments, false);
+    let ward = Ward::open(false);
     let (keeper, site) = (ward.patient(Role::Keeper), &ward.stage.site);
     let case = ward.infect(keeper, SlowLine);
     // Nodes adapt to a round trip of up to 20 s, and their calls then succeed.
@@ -307,7 +300,7 @@ fn dl5_a_lone_keeper_is_named_if_its_line_is_slow_or_its_disk_hangs() {
 
 #[test]
 fn a_keeper_whose_writes_fail_is_not_ready() {
-    let ward = Ward::open(Core::Segments, false);
+    let ward = Ward::open(false);
     ward.infect(ward.patient(Role::Keeper), FailingDisk);
     eventually(|| {
         ward.stage.check_in();
@@ -317,27 +310,21 @@ fn a_keeper_whose_writes_fail_is_not_ready() {
 }
 
 macro_rules! table {
-    ($($test:ident: $core:ident, $role:ident;)*) => {$(
+    ($($test:ident: $role:ident;)*) => {$(
         #[test]
         #[ignore = "it takes minutes; `make sicknesses` runs it"]
         fn $test() {
-            assert_eq!(Ward::open(Core::$core, true).play(Role::$role, &ALL), []);
+            assert_eq!(Ward::open(true).play(Role::$role, &ALL), []);
         }
     )*};
 }
 
 table! {
-    raft_relay: Raft, Relay;
-    raft_front: Raft, Front;
-    raft_issuer: Raft, Issuer;
-    raft_aggregator: Raft, Aggregator;
-    raft_ledger: Raft, Ledger;
-    raft_witness: Raft, Witness;
-    nodes_relay: Segments, Relay;
-    nodes_front: Segments, Front;
-    nodes_issuer: Segments, Issuer;
-    nodes_aggregator: Segments, Aggregator;
-    nodes_ledger: Segments, Ledger;
-    nodes_witness: Segments, Witness;
-    nodes_keeper: Segments, Keeper;
+    every_sickness_of_the_relay: Relay;
+    every_sickness_of_the_front: Front;
+    every_sickness_of_the_issuer: Issuer;
+    every_sickness_of_the_aggregator: Aggregator;
+    every_sickness_of_the_ledger: Ledger;
+    every_sickness_of_the_witness: Witness;
+    every_sickness_of_the_keeper: Keeper;
 }

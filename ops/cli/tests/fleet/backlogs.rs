@@ -48,30 +48,23 @@ fn assert_a_backlog_was_struck(run: &Run) {
     assert!(!overdue.all(is_answered), "no release was overdue");
 }
 
-fn wipe_with_unstored_releases(count: u32, options: &str) -> Run {
+fn wipe_with_unstored_releases(count: u32) -> Run {
     let workload = workload(NOTHING_IS_STORED, "wipe-disk", "aggregator");
-    let run = Run::of(&workload.replace("count = 3,", &format!("count = {count},")), &plain_unless(options));
+    let run = Run::of(&workload.replace("count = 3,", &format!("count = {count},")), &plain_unless(""));
     assert_a_backlog_was_struck(&run);
     assert!(run.count("/releases/released") > 0);
     run
 }
 
 #[test]
-fn a_raft_group_loses_its_disks_with_releases_that_it_could_not_store() {
-    for count in [3, 2] {
-        assert!(wipe_with_unstored_releases(count, "--core raft").count("/releases/lost") > 0);
-    }
-}
-
-#[test]
 fn a_triple_loses_its_disks_with_releases_that_it_could_not_store() {
-    assert!(wipe_with_unstored_releases(3, "").count("/releases/lost") > 0);
+    assert!(wipe_with_unstored_releases(3).count("/releases/lost") > 0);
 }
 
 /// The third node may have a copy of everything.
 #[test]
 fn two_nodes_lose_their_disks_with_releases_that_they_could_not_store() {
-    wipe_with_unstored_releases(2, "").assert_it_lost_windows_or_counted_everything();
+    wipe_with_unstored_releases(2).assert_it_lost_windows_or_counted_everything();
 }
 
 #[test]

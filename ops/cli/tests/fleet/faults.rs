@@ -108,7 +108,7 @@ fn power_cuts_under_load_lose_every_unsynced_write_and_no_upload() {
         { at_s = 12, action = "kill-all", role = "ledger", for_s = 0.1 },
         { at_s = 15, action = "kill-all", role = "all", for_s = 0.1 },"#;
     let workload = format!("kills_lose_unsynced = true\n{}", workload(faults));
-    let run = Run::of(&workload, "--tokens on --relay on --checkpoint-bytes 8192 --rate-scale 2");
+    let run = Run::of(&workload, "--tokens on --relay on --rate-scale 2");
     assert_eq!(sizes(&run), [13, 3, 13, 3, 13]);
     assert_eq!(run.count("/releases/released"), run.sum("/releases"));
 }

@@ -10,7 +10,6 @@ mod operator;
 mod outages;
 mod overtime;
 mod phones;
-mod raft;
 mod random;
 mod rollbacks;
 mod rolling;

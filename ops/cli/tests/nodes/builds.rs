@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
-use deployment::{Core, Survey};
+use deployment::Survey;
 use protocol::Hash;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -21,7 +21,7 @@ async fn switch_to(stage: &Stage, binary: Vec<u8>) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn op4_an_upgrade_is_taken_back_and_uploads_go_on_once_its_build_is_retired() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.save_some().await;
     fs::write(stage.folder.path().join("bad"), another_build()).unwrap();
     give(&stage, "upgrade bad --commit two").await;
@@ -47,17 +47,12 @@ fn old_build() -> Vec<u8> {
 #[tokio::test(flavor = "multi_thread")]
 async fn op5_nodes_are_refused_a_build_that_they_cannot_run_before_anything_changes() {
     let stage = Stage::start().await;
-    let mut survey = Survey::of(stage.cluster.deployment()).await.unwrap();
-    let upgrade = survey.begin_upgrade(old_build().into(), "old").await.unwrap();
-    stage.cluster.follow_topology().unwrap();
-    stage.recover().await;
-    survey.wait_until_ready(&upgrade.new).await.unwrap();
-    let refusal = survey.add_group_of(Some(Core::Segments), &[], Default::default()).await.unwrap_err();
-    assert!(refusal.to_string().contains("too old to run on nodes"), "{refusal}");
     fs::write(stage.folder.path().join("old"), old_build()).unwrap();
-    let refusal = stage.tally("upgrade old --commit old --core segments").unwrap_err();
+    let refusal = stage.tally("upgrade old --commit old").unwrap_err();
     assert!(refusal.contains("too old to run on nodes"), "{refusal}");
-    assert_eq!(survey.groups().unwrap().len(), 2);
+    let document = stage.cluster.deployment().configuration().await.unwrap().document;
+    assert_eq!((document.next_build, document.groups.len()), (None, 1));
+    assert_eq!(stage.log().await.unwrap().builds().len(), 1);
 }
 
 /// The process ids of all the nodes' enclaves.
@@ -71,7 +66,7 @@ pub fn enclaves(stage: &Stage) -> BTreeSet<i32> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn dl11_the_frozen_enclaves_of_one_build_cost_another_no_receipt() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     let (old, first) = (stage.seal().await, enclaves(&stage));
     fs::write(stage.folder.path().join("new"), another_build()).unwrap();
     give(&stage, "upgrade new --commit two").await;
@@ -84,37 +79,4 @@ async fn dl11_the_frozen_enclaves_of_one_build_cost_another_no_receipt() {
     assert!(enclaves(&stage).is_superset(&first));
     stage.go_to(3).await;
     assert_eq!(stage.counted(stage.hourly, hours(1, 1)).await, [old.serial, new.serial].into());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn op54_an_upgrade_to_nodes_with_the_serving_build_makes_nodes() {
-    let stage = Stage::start().await;
-    stage.save_some().await;
-    let deployment = stage.cluster.deployment();
-    let (mut survey, publisher) =
-        (Survey::of(deployment).await.unwrap(), deployment.api(front::api::Role::Publisher).unwrap());
-    let upgrade =
-        survey.begin_upgrade_as(&publisher, installed().into(), "test", Core::Segments).await.unwrap();
-    assert_eq!(
-        [&upgrade.old, &upgrade.new].map(|all| Vec::from_iter(all.iter().map(|it| it.core()))),
-        [[Core::Raft], [Core::Segments]]
-    );
-    stage.cluster.follow_topology().unwrap();
-    stage.recover().await;
-    fs::write(stage.folder.path().join("same"), installed()).unwrap();
-    give(&stage, "upgrade same --commit test --core segments").await;
-    stage.look_again(1).await;
-    let key = stage.save_some().await[0].header.key;
-    assert_eq!(stage.log().await.unwrap().key(&key).unwrap().0.group, upgrade.new[0].id);
-    stage.go_to(3).await;
-    stage.assert_whole(1).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_upgrade_that_asks_for_raft_where_only_nodes_serve_is_refused_and_names_the_way() {
-    let stage = Stage::on_nodes().await;
-    fs::write(stage.folder.path().join("new"), another_build()).unwrap();
-    let refusal = stage.tally("upgrade new --commit two --core raft").unwrap_err();
-    assert!(refusal.contains("tally group add --core raft"), "{refusal}");
-    assert_eq!(stage.log().await.unwrap().builds().len(), 1);
 }

@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use deployment::{Binaries, Core, Loopback, MachineFolder, Process, Role, Service};
+use deployment::{Binaries, Loopback, MachineFolder, NODE_FILE, Process, Role, Service};
 use transport::MOVES_FILE;
 
 use crate::{
@@ -34,7 +34,7 @@ impl Twins {
             original.pause();
             copy_folder(stage.cluster.deployment().machine(&node.machine).path(), &folder);
             original.resume();
-            let file = folder.join(Core::Segments.host_file());
+            let file = folder.join(NODE_FILE);
             let text = moves
                 .iter()
                 .fold(fs::read_to_string(&file).unwrap(), |text, (old, new)| text.replace(old, new));
@@ -66,7 +66,7 @@ impl Twins {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn jn2_the_uploads_of_a_triple_and_of_its_running_copy_are_all_counted() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.save_some().await;
     let twins = Twins::of(&stage);
     for hour in 1..=3 {
@@ -83,7 +83,7 @@ async fn jn2_the_uploads_of_a_triple_and_of_its_running_copy_are_all_counted() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn jn2_a_copy_that_runs_while_the_triple_is_stopped_and_is_then_thrown_away_costs_nothing() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.save_some().await;
     let (twins, front, upload) = (Twins::of(&stage), stage.all(Role::Front)[0], stage.seal().await);
     cut_power(stage.all(Role::Aggregator));
@@ -104,7 +104,7 @@ async fn jn2_a_copy_that_runs_while_the_triple_is_stopped_and_is_then_thrown_awa
 /// The originals save their uploads on their own disks, and become the copy only afterwards.
 #[tokio::test(flavor = "multi_thread")]
 async fn jn2_machines_that_a_restore_has_replaced_hand_over_what_the_backup_lacks() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.save_some().await;
     let twins = Twins::of(&stage);
     stage.save_some().await;
@@ -122,7 +122,7 @@ async fn jn2_machines_that_a_restore_has_replaced_hand_over_what_the_backup_lack
 
 #[tokio::test(flavor = "multi_thread")]
 async fn r8l_a_disk_of_a_copy_that_has_run_takes_the_place_of_any_one_and_loses_nothing() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.save_some().await;
     let twins = Twins::of(&stage);
     twins.save_some(&stage).await;
@@ -140,7 +140,7 @@ async fn r8l_a_disk_of_a_copy_that_has_run_takes_the_place_of_any_one_and_loses_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn r8k_a_disk_of_an_idle_copy_from_one_backup_loses_nothing_beside_a_disk_that_is_behind() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.save_some().await;
     let (twins, originals) = (Twins::of(&stage), stage.all(Role::Aggregator));
     twins.processes[1..].iter().for_each(|twin| fs::remove_dir_all(twin.data_folder()).unwrap());

@@ -1,16 +1,15 @@
 //! One node's disk hangs or fails.
 
-use deployment::Options;
 use power_cut::{Survivors, Syncs};
 
 use crate::{
-    stage::{Stage, hours, with_nodes},
+    stage::{Stage, hours},
     triple::{nodes, until_status_passes, until_status_says},
 };
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nd3_the_status_names_a_disk_that_fails_or_hangs_though_its_node_has_nothing_to_write() {
-    let stage = Stage::shaped(Options::default(), true, with_nodes).await;
+    let stage = Stage::on_volatile_disks().await;
     let [sick, ..] = nodes(&stage);
     let disk = stage.disks.of_node(sick).unwrap();
     until_status_passes(&stage).await;
@@ -25,7 +24,7 @@ async fn nd3_the_status_names_a_disk_that_fails_or_hangs_though_its_node_has_not
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nd4_a_node_that_restarts_beside_a_hung_disk_saves_and_releases() {
-    let stage = Stage::shaped(Options::default(), true, with_nodes).await;
+    let stage = Stage::on_volatile_disks().await;
     let [hung, _, restarted] = nodes(&stage);
     stage.disks.of_node(hung).unwrap().set_syncs(Syncs::Hang);
     stage.save_some().await;

@@ -1,11 +1,11 @@
 //! Drains and upgrades beside groups that are dead, have not started, or were called off.
 
-use deployment::{Core, Options, Role, Survey};
+use deployment::{Options, Role, Survey};
 use protocol::{GroupId, Hash};
 
 use crate::{
     keys::{another_build, installed},
-    removing::{raft_and_nodes, two_groups},
+    removing::two_groups,
     stage::{Stage, cut_power, eventually, job, slot},
     triple::{give, live_through, wipe},
 };
@@ -82,20 +82,17 @@ async fn op14_the_only_group_that_runs_is_not_drained() {
     give(&stage, "group drain 0").await;
 }
 
+/// No command does this, but a configuration that is applied by hand can.
+pub async fn drain_the_only_group(stage: &Stage) {
+    stage.cluster.deployment().configure(|config| Ok(config.drained.insert(GroupId(0)))).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn op12_a_drained_triple_serves_until_another_has_started() {
-    let stage = Stage::shaped(Options::default(), false, raft_and_nodes).await;
-    until_both_are_offered(&stage).await;
-    let upload = eventually("an upload to the shard", async || {
-        stage.look_again(1).await;
-        let upload = stage.seal().await;
-        let group = stage.log().await.ok().and_then(|log| Some(log.key(&upload.header.key)?.0.group));
-        (group == Some(GroupId(1))).then_some(upload).ok_or("it is the Raft group's")
-    })
-    .await;
-    give(&stage, "group drain 1").await;
-    let added =
-        survey(&stage).await.add_group_of(Some(Core::Segments), &[], Default::default()).await.unwrap();
+    let stage = Stage::start().await;
+    let upload = stage.seal().await;
+    drain_the_only_group(&stage).await;
+    let added = survey(&stage).await.add_group(&[], Default::default()).await.unwrap();
     // Only the drained triple can have drawn it.
     eventually("the new shard's key", async || {
         survey(&stage).await.is_ready(added.id).then_some(()).ok_or("none")
@@ -107,38 +104,14 @@ async fn op12_a_drained_triple_serves_until_another_has_started() {
 #[tokio::test(flavor = "multi_thread")]
 async fn op13_nodes_that_are_added_do_not_run_the_build_of_an_upgrade_that_was_called_off() {
     let stage = Stage::start().await;
-    let (mut survey, ledger) = (survey(&stage).await, stage.cluster.deployment().ledger().unwrap());
+    let deployment = stage.cluster.deployment();
     // This is what such an upgrade leaves.
-    let bad = Some(Hash::of(&another_build()));
-    eventually("the switch", async || ledger.edit(|config| config.document.build = bad).await).await;
-    let added = survey.add_group_of(Some(Core::Segments), &[], Default::default()).await.unwrap();
+    let bad = Hash::of(&another_build());
+    deployment.configure(|config| Ok(config.document.next_build.replace(bad))).await.unwrap();
+    drain_the_only_group(&stage).await;
+    let added = survey(&stage).await.add_group(&[], Default::default()).await.unwrap();
     assert_eq!(added.build, Some(Hash::of(&installed())));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn op10_a_resumed_upgrade_replaces_the_very_successor_that_was_drained() {
-    let stage = Stage::shaped(Options::default(), false, two_groups).await;
-    until_both_are_offered(&stage).await;
-    give(&stage, "group weigh 0=200 1=10").await;
-    let mut survey = survey(&stage).await;
-    let first = survey.begin_upgrade(another_build().into(), "two").await.unwrap();
-    survey.drain(&first.new[..1]).await.unwrap();
-    let resumed = survey.begin_upgrade(another_build().into(), "two").await.unwrap();
-    assert_eq!(Vec::from_iter(resumed.new.iter().map(|it| it.weight.to_string())), ["10", "200"]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn op15_a_deployment_of_nodes_moves_to_a_raft_group() {
-    let stage = Stage::on_nodes().await;
-    stage.save_some().await;
-    survey(&stage).await.add_group_of(Some(Core::Raft), &[], Default::default()).await.unwrap();
-    stage.cluster.follow_topology().unwrap();
-    stage.recover().await;
-    give(&stage, "group drain 0").await;
-    stage.look_again(1).await;
-    stage.save_some().await;
-    stage.go_to(3).await;
-    stage.assert_whole(1).await;
+    assert_eq!(deployment.configuration().await.unwrap().document.next_build, None);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -148,8 +121,7 @@ async fn known_issue_jo8_one_groups_host_cannot_log_another_groups_saved_hour_as
     let key = stage.save_some().await[0].header.key;
     let group = eventually("the log", async || stage.log().await).await.key(&key).unwrap().0.group;
     let host = stage.all(Role::Aggregator).into_iter().find(|it| it.node().group != Some(group)).unwrap();
-    let file = crate::triple::folder(&stage, host).path().join(Core::Raft.host_file());
-    let config: aggregator_host::HostConfig = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    let config = crate::triple::settings(&crate::triple::folder(&stage, host));
     let ledger = ledger_client::Ledger::new(config.ledger, &config.token);
     let close = protocol::Close { key, slots: crate::stage::hours(1, 1), closing: protocol::Closing::Lost };
     eventually("an answer", async || match ledger.append(&[protocol::Entry::Close(close)]).await {

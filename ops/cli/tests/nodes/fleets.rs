@@ -9,11 +9,11 @@ use crate::{
     run::{Run, SMALL, folder_with},
 };
 
-const WHOLE: &str = "--core segments --tokens on --relay on";
+const WHOLE: &str = "--tokens on --relay on";
 
 #[test]
 fn one_triple_loses_nothing() {
-    loses_nothing(5, "--core segments --groups 1 --replicas 3");
+    loses_nothing(5, "--groups 1 --replicas 3");
 }
 
 #[test]
@@ -32,9 +32,7 @@ fn assert_it_carried_on_after_losing_most_disks(run: &Run) {
 
 #[test]
 fn no_release_is_short_when_most_stores_are_wiped() {
-    assert_it_carried_on_after_losing_most_disks(&run(
-        "--core segments --random-faults 1001 --lose-majority",
-    ));
+    assert_it_carried_on_after_losing_most_disks(&run("--random-faults 1001 --lose-majority"));
 }
 
 #[test]
@@ -56,7 +54,7 @@ fn known_issue_jn14_sixteen_triples_that_share_a_core_carry_a_load_that_one_does
         .args(["1", "timeout", "90", env!("CARGO_BIN_EXE_tally")])
         .current_dir(&folder)
         .env("TMPDIR", folder.path());
-    fleet.args("fleet --workload w.toml --core segments --groups 16 --tokens off --relay off".split(' '));
+    fleet.args("fleet --workload w.toml --groups 16 --tokens off --relay off".split(' '));
     let output = fleet.output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() != Some(TIMED_OUT), "they fall behind: {said}");

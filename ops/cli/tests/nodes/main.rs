@@ -1,4 +1,4 @@
-//! The core that stores, commits and then counts, on the real binaries.
+//! The nodes, which store, commit and then count, on the real binaries.
 
 mod builds;
 mod copies;
@@ -25,6 +25,9 @@ mod rollbacks;
 #[path = "../fleet/run.rs"]
 mod run;
 #[allow(dead_code, reason = "the tests of accidents use the rest")]
+#[path = "../settling/mod.rs"]
+mod settling;
+#[allow(dead_code, reason = "likewise")]
 #[path = "../accidents/stage.rs"]
 mod stage;
 mod stalls;

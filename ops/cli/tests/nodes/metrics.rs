@@ -32,7 +32,7 @@ async fn until(stage: &Stage, name: &str, holds: fn(u64) -> bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nd8_the_metrics_of_the_alerts_follow_the_nodes_health() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.save_some().await;
     stage.go_to(3).await;
     until(&stage, "tally_serving", |it| it == 1).await;

@@ -1,6 +1,6 @@
 //! An operator wipes, restores or replaces one machine after another, under load, each the moment that `tally status` passes.
 //!
-//! `SEEDS=100` plays more schedules on each core.
+//! `SEEDS=100` plays more schedules.
 
 use std::{
     fs,
@@ -31,19 +31,13 @@ struct Schedule {
 
 #[test]
 fn nodes_lose_nothing() {
-    play(with_real_waits);
-}
-
-#[test]
-fn a_raft_group_loses_nothing() {
-    play(Stage::start);
-}
-
-fn play(start: impl AsyncFn() -> Stage) {
     for seed in 0..std::env::var("SEEDS").map_or(2, |it| it.parse().unwrap()) {
         let runtime = Runtime::new().unwrap();
-        let schedule =
-            Schedule { stage: runtime.block_on(start()), view: Mutex::new(()), is_over: false.into() };
+        let schedule = Schedule {
+            stage: runtime.block_on(with_real_waits()),
+            view: Mutex::new(()),
+            is_over: false.into(),
+        };
         let last_hour = std::thread::scope(|scope| {
             scope.spawn(|| runtime.block_on(schedule.upload()));
             let outcome = scope.spawn(|| runtime.block_on(schedule.operate(seed))).join();

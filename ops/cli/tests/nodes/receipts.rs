@@ -12,13 +12,13 @@ use tokio::time::sleep;
 
 use crate::{
     operator::{insist, run_while, workload},
-    stage::{GRACE, Stage, cut_power, eventually, hours, with_nodes},
+    stage::{GRACE, Stage, cut_power, eventually, hours},
     tap::Link,
     triple::{folder, nodes, settings, until_status_says},
 };
 
 async fn on_volatile_disks() -> Stage {
-    Stage::shaped(Options::default(), true, with_nodes).await
+    Stage::on_volatile_disks().await
 }
 
 fn lose_power(stage: &Stage, victims: &[&Process]) {
@@ -44,7 +44,7 @@ async fn no_receipt_leaves_until_two_stores_and_three_keepers_have_synced() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_paused_writer_is_sealed_by_its_peers_and_saves_nothing_more_in_that_slot() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     let (saved, unsent) = (stage.save_some().await, stage.seal().await);
     let [writer, others @ ..] = stage.aggregators().await;
     assert!(stage.cluster.status(writer).await.unwrap().uploads_lately > 0);
@@ -80,7 +80,7 @@ async fn receipts_resume_by_themselves_after_a_power_cut_from_which_the_writer_n
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_restart_one_by_one_and_give_receipts_while_the_ledger_is_down() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.save_some().await;
     stage.recover().await;
     cut_power(stage.all(Role::Ledger));
@@ -101,23 +101,21 @@ async fn nodes_restart_one_by_one_and_give_receipts_while_the_ledger_is_down() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn both_cores_take_an_hour_that_began_while_they_were_cut_off_from_the_ledger_and_no_later_one() {
-    for shape in [with_nodes, |raft| raft] {
-        let stage = Stage::shaped(Options::default(), false, shape).await;
-        stage.save_some().await;
-        stage.tap.set(Link::Cut);
-        stage.go_to(2).await;
-        stage.save_some().await;
-        assert!(!stage.takes_an_upload_for(3).await);
-        stage.tap.set(Link::Open);
-        stage.go_to(4).await;
-        stage.assert_whole(2).await;
-    }
+async fn nodes_take_an_hour_that_began_while_they_were_cut_off_from_the_ledger_and_no_later_one() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    stage.tap.set(Link::Cut);
+    stage.go_to(2).await;
+    stage.save_some().await;
+    assert!(!stage.takes_an_upload_for(3).await);
+    stage.tap.set(Link::Open);
+    stage.go_to(4).await;
+    stage.assert_whole(2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_nodes_restart_in_turn_beside_a_dead_one_and_give_receipts_while_the_ledger_is_down() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.recover().await;
     until_every_segment_names_all(&stage).await;
     stage.save_some().await;
@@ -177,7 +175,7 @@ async fn restart_in_turn(stage: &Stage, witnesses: &[&Process]) {
 #[tokio::test(flavor = "multi_thread")]
 async fn nd70_every_node_gives_receipts_though_keepers_restarted_in_turn_unnoticed_while_the_ledger_was_down()
 {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.recover().await;
     until_every_segment_names_all(&stage).await;
     stage.save_some().await;
@@ -204,7 +202,7 @@ async fn nd70_every_node_gives_receipts_though_keepers_restarted_in_turn_unnotic
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rc8_receipts_go_on_while_the_ledger_is_down_and_every_keeper_restarts_twice() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.recover().await;
     until_every_segment_names_all(&stage).await;
     stage.save_some().await;
@@ -219,7 +217,7 @@ async fn rc8_receipts_go_on_while_the_ledger_is_down_and_every_keeper_restarts_t
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_idle_writer_vouches_for_its_segment_though_every_keeper_has_restarted() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.save_some().await;
     cut_power(stage.all(Role::Witness));
     stage.recover().await;
@@ -248,7 +246,7 @@ async fn until_every_segment_names_all(stage: &Stage) {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_floor_waits_for_phones_that_an_outage_kept_away() {
     let options = Options { probe_hour_ms: Some(GRACE.as_millis() as u64), ..Options::default() };
-    let stage = Stage::shaped(options, false, with_nodes).await;
+    let stage = Stage::shaped(options, false, |usual| usual).await;
     let kept_away = stage.seal().await;
     cut_power(stage.all(Role::Front));
     stage.set_clock(7);
@@ -260,7 +258,7 @@ async fn the_floor_waits_for_phones_that_an_outage_kept_away() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_full_disk_costs_nothing_and_two_stop_receipts_and_fail_the_status() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     let reserve = |node: &Process, bytes: u64| {
         let path = stage.cluster.deployment().machine(&node.node().machine).path().join("node.json");
         let mut file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
@@ -284,7 +282,7 @@ async fn one_full_disk_costs_nothing_and_two_stop_receipts_and_fail_the_status()
 #[test]
 fn added_nodes_take_the_uploads_of_the_old_shard() {
     let fault = r#"fault = [{ at_s = 35, action = "kill-all", role = "aggregator", for_s = 10 }]"#;
-    let run = run_while(&workload(fault), "--core segments", |tally, _| drop(insist(tally, "group add")));
+    let run = run_while(&workload(fault), "", |tally, _| drop(insist(tally, "group add")));
     assert_eq!(run.victims()[0].len(), 3);
     assert!(run.count("/longest_stall_ms") < 5000, "{}", run.report["gaps"]);
 }

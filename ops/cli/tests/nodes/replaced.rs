@@ -44,7 +44,7 @@ async fn until_it_knows(stage: &Stage, old: &Process) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nd6_a_replaced_node_neither_counts_nor_releases() {
-    let (stage, elsewhere) = (Stage::on_nodes().await, Loopback::reserve().unwrap());
+    let (stage, elsewhere) = (Stage::start().await, Loopback::reserve().unwrap());
     stage.save_some().await;
     let (old, _) = replace(&stage, &elsewhere).await;
     let said_before = fs::read_to_string(old.log_path()).unwrap().len();
@@ -64,7 +64,7 @@ async fn nd6_a_replaced_node_neither_counts_nor_releases() {
 /// Its keys pass for fresh only once it has been given a peer's whole keyring.
 #[tokio::test(flavor = "multi_thread")]
 async fn op7_a_replaced_node_that_cannot_hear_the_ledger_is_given_no_keys() {
-    let (stage, elsewhere) = (Stage::on_nodes().await, Loopback::reserve().unwrap());
+    let (stage, elsewhere) = (Stage::start().await, Loopback::reserve().unwrap());
     stage.save_some().await;
     let (old, folder) = replace(&stage, &elsewhere).await;
     edit_settings(&folder, |it| it.ledger = vec![format!("{}:1", elsewhere.address())]);

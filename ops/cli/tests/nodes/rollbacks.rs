@@ -1,15 +1,12 @@
 //! The nodes and their keepers all go back to an earlier time.
 
-use deployment::{Options, Role};
+use deployment::Role;
 
-use crate::{
-    stage::{Stage, with_nodes},
-    tap::Link,
-};
+use crate::{stage::Stage, tap::Link};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn jn10_a_restore_of_a_triple_with_all_its_keepers_leaves_the_open_hour_unverified() {
-    let stage = Stage::shaped(Options::default(), false, |it| with_nodes(it).with_local_keepers()).await;
+    let stage = Stage::with_keepers().await;
     stage.save_some().await;
     // The ledger gets no mark meanwhile.
     stage.tap.set(Link::Cut);

@@ -37,7 +37,7 @@ pub async fn save_section(stage: &Stage, header: Header, sealed: transport::Byte
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slot_that_cannot_be_counted_holds_up_its_shard_until_the_operator_gives_it_up() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     let give_up = |hour| format!("group give-up 0 {}", slot(hour).0);
     let mut saved = Vec::new();
     for hour in 1..4 {
@@ -64,7 +64,7 @@ async fn a_slot_that_cannot_be_counted_holds_up_its_shard_until_the_operator_giv
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slot_that_ends_every_enclave_can_be_given_up_and_ends_no_node() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     save_section(&stage, stage.save_some().await[0].header, vec![0; 30 << 20].into()).await;
     stage.recover().await;
     // Each has too little memory left for that section.
@@ -96,7 +96,7 @@ async fn a_slot_that_ends_every_enclave_can_be_given_up_and_ends_no_node() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_hour_whose_triple_is_only_stopped_cannot_be_given_up() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     stage.save_some().await;
     stage.tap.set(Link::CutAt(Moment::Before(Step::LogClose), slot(1)));
     stage.set_clock(3);
@@ -111,7 +111,7 @@ async fn an_hour_whose_triple_is_only_stopped_cannot_be_given_up() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn jn15_a_slot_that_cannot_be_counted_holds_up_no_other_day() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     let tomorrow = stage.publish(&job(24, 1, 1)).await;
     save_nonsense(&stage, stage.save_some().await[0].header).await;
     live_through(&stage, [14]).await;
@@ -134,7 +134,7 @@ pub async fn assert_it_comes_unaided(stage: &Stage, hour: u32, command: &str) {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "it waits for an operator")]
 async fn known_issue_jn15_a_slot_that_cannot_be_counted_holds_up_no_later_hour_of_its_day() {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     save_nonsense(&stage, stage.save_some().await[0].header).await;
     stage.go_to(4).await;
     assert_it_comes_unaided(&stage, 2, "tally group give-up").await;

@@ -3,7 +3,7 @@
 use std::{fs, path::Path, process::Command};
 
 use anyhow::{Context, ensure};
-use deployment::{Core, MachineFolder, Process, Role};
+use deployment::{MachineFolder, NODE_FILE, Process, Role};
 use node::NodeConfig;
 use segment::NodeId;
 use transport::{Client, Party};
@@ -17,7 +17,7 @@ pub fn nodes(stage: &Stage) -> [&Process; 3] {
 
 /// A test's nodes otherwise repair and seal twenty times as often as a real deployment's, which hides what they lack in between.
 pub async fn with_real_waits() -> Stage {
-    let stage = Stage::on_nodes().await;
+    let stage = Stage::start().await;
     for node in nodes(&stage) {
         edit_settings(&folder(&stage, node), |it| it.silence_ms = node::SILENCE_MS);
         node.restart().unwrap();
@@ -31,14 +31,13 @@ pub fn folder(stage: &Stage, node: &Process) -> MachineFolder {
 }
 
 pub fn settings(folder: &MachineFolder) -> NodeConfig {
-    serde_json::from_slice(&fs::read(folder.path().join(Core::Segments.host_file())).unwrap()).unwrap()
+    serde_json::from_slice(&fs::read(folder.path().join(NODE_FILE)).unwrap()).unwrap()
 }
 
 pub fn edit_settings(folder: &MachineFolder, edit: impl FnOnce(&mut NodeConfig)) {
     let mut settings = settings(folder);
     edit(&mut settings);
-    fs::write(folder.path().join(Core::Segments.host_file()), serde_json::to_vec(&settings).unwrap())
-        .unwrap();
+    fs::write(folder.path().join(NODE_FILE), serde_json::to_vec(&settings).unwrap()).unwrap();
 }
 
 /// The way by which its peers reach the store of `node`.

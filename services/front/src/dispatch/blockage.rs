@@ -15,7 +15,7 @@ use protocol::{encode, service::UPLOADS_PATH};
 use tokio::{sync::Notify, time::sleep};
 use transport::Method;
 
-use super::{LONGEST_CALL, Replica};
+use super::{LONGEST_CALL, Node};
 
 /// More than fits in any one packet.
 const TEST_BYTES: usize = 16 << 10;
@@ -39,14 +39,14 @@ impl Blockage {
 
     /// Runs for good. The test is junk, which needs no commit, and even a refusal passes it. So a group that is in trouble by way of
     /// every front is not held against this one.
-    pub async fn keep_testing(self: Arc<Self>, replicas: Vec<Arc<Replica>>) {
+    pub async fn keep_testing(self: Arc<Self>, nodes: Vec<Arc<Node>>) {
         let junk = Bytes::from(encode(&vec![Bytes::from(vec![0; TEST_BYTES])]));
         loop {
             if !self.is_blocked() {
                 self.suspected.notified().await;
             }
             let calls = FuturesUnordered::new();
-            for Replica { client, address, .. } in replicas.iter().map(Arc::as_ref) {
+            for Node { client, address, .. } in nodes.iter().map(Arc::as_ref) {
                 calls.push(client.call(Method::POST, address, UPLOADS_PATH, junk.clone(), LONGEST_CALL));
             }
             let is_answered = calls.any(|answer| std::future::ready(answer.is_ok())).await;

@@ -1,4 +1,4 @@
-//! Where a dispatcher treats nodes otherwise than a group's replicas.
+//! Which node gets a batch, and when another gets it too.
 
 use std::{
     cmp::Reverse,
@@ -13,35 +13,30 @@ use protocol::{
 };
 use tokio::time::{sleep, timeout};
 
-use super::{Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, OVERTAKEN_BY, PATIENCE, Replica};
+use super::{Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, Node, OVERTAKEN_BY, PATIENCE};
 
 /// More would multiply the work just when all are slow. The rest have their turn once these are back.
 const MAX_PROBED_NODES: usize = 3;
 
 impl Dispatcher {
     /// Those that may be sent a spare copy of a batch, to see if they are back.
-    pub(super) fn worth_probing(&self) -> impl Iterator<Item = &Arc<Replica>> {
-        let is_worth_it =
-            |it: &&Arc<Replica>| !self.are_nodes || it.is_passed_over() && it.says_it_can_commit();
-        self.replicas.iter().filter(is_worth_it).take(if self.are_nodes {
-            MAX_PROBED_NODES
-        } else {
-            usize::MAX
-        })
+    pub(super) fn worth_probing(&self) -> impl Iterator<Item = &Arc<Node>> {
+        self.nodes.iter().filter(|it| it.is_passed_over() && it.says_it_can_commit()).take(MAX_PROBED_NODES)
     }
 
     /// How long a node may have a batch that so many `others` have already. It grows when all are slow, or else copies would swamp them.
     pub(super) fn hedge_after(&self, others: usize) -> Duration {
-        let last = self.replicas.iter().filter_map(|node| node.timings().last()).max();
+        let last = self.nodes.iter().filter_map(|node| node.timings().last()).max();
         (last.map_or(Duration::ZERO, |(_, took)| took.min(PATIENCE / 4)) + NODE_SILENCE)
             * (1 << others.min(8))
     }
 
     /// The first that is neither late nor far away takes every batch, so load spreads only as far as it must.
-    pub(super) fn nodes_in_order(&self, usual: Duration, now: Instant) -> Vec<&Replica> {
-        let distance = |node: &Replica| node.round_trips().quickest(now);
-        let nearest = self.replicas.iter().filter_map(|node| distance(node)).min().unwrap_or_default();
-        let mut nodes = Vec::from_iter(self.replicas.iter().map(|node| &**node));
+    pub(super) fn in_order(&self, now: Instant) -> Vec<&Node> {
+        let usual = self.usual(now);
+        let distance = |node: &Node| node.round_trips().quickest(now);
+        let nearest = self.nodes.iter().filter_map(|node| distance(node)).min().unwrap_or_default();
+        let mut nodes = Vec::from_iter(self.nodes.iter().map(|node| &**node));
         nodes.sort_by_cached_key(|node| {
             let further_by = distance(node).unwrap_or_default().saturating_sub(nearest);
             let late_by = node.timings().late_by(usual, now).max(further_by);
@@ -57,11 +52,11 @@ impl Dispatcher {
     /// One node may lack a key or an offer that the others have. So what `first` did not know is shown to the one that has read furthest.
     pub(super) async fn with_second_opinion(
         &self,
-        first: &Replica,
+        first: &Node,
         body: &Bytes,
         mut outcomes: Vec<Outcome>,
     ) -> Vec<Outcome> {
-        if !self.are_nodes || !outcomes.contains(&Outcome::Unknown) {
+        if !outcomes.contains(&Outcome::Unknown) {
             return outcomes;
         }
         let uploads = decode_batch(body).expect("we encoded it").into_iter().zip(&outcomes);
@@ -86,7 +81,7 @@ impl Dispatcher {
     }
 }
 
-impl Replica {
+impl Node {
     fn is_passed_over(&self) -> bool {
         matches!(self.health(), Health::PassedOver { .. })
     }
@@ -129,13 +124,13 @@ mod tests {
             ([(&[], 1, false), (&[5, 90], 1, true), (&[], 1, false)], "b"),
         ];
         for (nodes, expected) in cases {
-            let dispatcher = Dispatcher::of_nodes(Client::plain(), ["a", "b", "c"].map(String::from).into());
+            let dispatcher = Dispatcher::new(Client::plain(), ["a", "b", "c"].map(String::from).into());
             let now = Instant::now();
             let note = |timings: &mut crate::lateness::Timings, ms| {
                 let asked = timings.ask(now - Duration::from_millis(ms));
                 timings.answered(asked, now);
             };
-            for (node, (answers, round_trip, can_commit)) in dispatcher.replicas.iter().zip(nodes) {
+            for (node, (answers, round_trip, can_commit)) in dispatcher.nodes.iter().zip(nodes) {
                 answers.iter().for_each(|ms| note(&mut node.timings(), *ms));
                 note(&mut node.round_trips(), round_trip);
                 *node.had_quorum.lock().unwrap() = can_commit.then_some(now);
@@ -151,11 +146,11 @@ mod tests {
     #[tokio::test]
     async fn a_batch_has_few_copies_however_many_nodes_are_silent() {
         let fakes = Fake::group([Mood::Losing; 24]).await;
-        let dispatcher = Dispatcher { are_nodes: true, ..dispatcher(&fakes) };
-        for node in &dispatcher.replicas[12..] {
+        let dispatcher = dispatcher(&fakes);
+        for node in &dispatcher.nodes[12..] {
             node.set(Health::PassedOver { probed: Instant::now() - PATIENCE });
         }
-        dispatcher.replicas.iter().for_each(|node| *node.had_quorum.lock().unwrap() = Some(Instant::now()));
+        dispatcher.nodes.iter().for_each(|node| *node.had_quorum.lock().unwrap() = Some(Instant::now()));
         assert_eq!(dispatcher.send(vec![upload(0)]).await, None);
         let copies: usize = fakes.iter().map(|fake| fake.batches.lock().unwrap().len()).sum();
         assert!(copies <= 5 + MAX_PROBED_NODES, "{copies}");
@@ -165,9 +160,9 @@ mod tests {
     async fn rc7_nodes_that_are_behind_the_ledger_cost_no_receipt_however_many_come_first() {
         let fakes = Fake::group([Mood::Behind, Mood::Behind, Mood::Well]).await;
         eventually(async || {
-            let dispatcher = Dispatcher { are_nodes: true, ..dispatcher(&fakes) };
-            dispatcher.replicas[2].time.store(1, Relaxed);
-            let (first, body) = (&dispatcher.replicas[0], encode(&vec![upload(0)]).into());
+            let dispatcher = dispatcher(&fakes);
+            dispatcher.nodes[2].time.store(1, Relaxed);
+            let (first, body) = (&dispatcher.nodes[0], encode(&vec![upload(0)]).into());
             let outcomes = dispatcher.with_second_opinion(first, &body, vec![Outcome::Unknown]).await;
             (outcomes == [receipt(&upload(0))]).then_some(())
         })
@@ -177,10 +172,10 @@ mod tests {
     #[tokio::test]
     async fn an_answer_that_comes_after_every_node_was_asked_gets_a_second_opinion() {
         let fakes = Fake::group([Mood::Frozen, Mood::Refusing]).await;
-        let dispatcher = Dispatcher { are_nodes: true, ..dispatcher(&fakes) };
+        let dispatcher = dispatcher(&fakes);
         let thaw = async {
             eventually(async || {
-                dispatcher.replicas[1]
+                dispatcher.nodes[1]
                     .is_passed_over()
                     .then_some(())
                     .filter(|()| !fakes[1].batches.lock().unwrap().is_empty())
@@ -198,13 +193,12 @@ mod tests {
         for bad in [Mood::Losing, Mood::Behind] {
             let fakes = Fake::group([bad, Mood::Well]).await;
             eventually(async || {
-                let dispatcher = Dispatcher { are_nodes: true, ..dispatcher(&fakes) }.with_reminders();
-                eventually(async || dispatcher.replicas.iter().all(|it| it.is_live()).then_some(())).await;
+                let dispatcher = dispatcher(&fakes).with_reminders();
+                eventually(async || dispatcher.nodes.iter().all(|it| it.is_live()).then_some(())).await;
                 let first = || &dispatcher.in_order(Instant::now())[0].address;
-                (*first() == dispatcher.replicas[0].address).then_some(())?;
+                (*first() == dispatcher.nodes[0].address).then_some(())?;
                 let outcomes = dispatcher.send(vec![upload(0)]).await?;
-                (outcomes == [receipt(&upload(0))] && *first() == dispatcher.replicas[1].address)
-                    .then_some(())
+                (outcomes == [receipt(&upload(0))] && *first() == dispatcher.nodes[1].address).then_some(())
             })
             .await;
         }

@@ -27,8 +27,6 @@ pub enum Mood {
     Garbling,
     /// Has not read the offer yet.
     Behind,
-    /// The same, in a follower that hears nothing from its leader.
-    CutOff,
     /// Takes as long as a commit between sites.
     Distant,
     /// Answers, but only after it has been passed over.
@@ -39,7 +37,7 @@ pub enum Mood {
     Losing,
 }
 
-/// A replica whose receipt for an upload is the upload's first bytes.
+/// A node whose receipt for an upload is the upload's first bytes.
 pub struct Fake {
     pub mood: watch::Sender<Mood>,
     /// How many uploads were in each batch that reached it.
@@ -49,7 +47,7 @@ pub struct Fake {
 }
 
 #[tokio::test]
-async fn a_batch_gets_past_two_bad_replicas_to_the_third() {
+async fn a_batch_gets_past_two_bad_nodes_to_the_third() {
     for bad in [Mood::Dead, Mood::Frozen, Mood::Refusing, Mood::Garbling] {
         for last in [Mood::Well, Mood::Slow] {
             let fakes = Fake::group([bad, bad, last]).await;
@@ -62,7 +60,7 @@ async fn a_batch_gets_past_two_bad_replicas_to_the_third() {
 }
 
 #[tokio::test]
-async fn with_no_good_replica_there_is_no_outcome() {
+async fn with_no_good_node_there_is_no_outcome() {
     let fakes = Fake::group([Mood::Dead, Mood::Frozen, Mood::Refusing, Mood::Garbling]).await;
     for dispatcher in [dispatcher(&fakes), dispatcher(&[])] {
         assert_eq!(timeout(DEADLINE, dispatcher.send(vec![upload(1)])).await, Ok(None));
@@ -70,42 +68,37 @@ async fn with_no_good_replica_there_is_no_outcome() {
 }
 
 #[tokio::test]
-async fn a_batch_that_all_refuse_during_an_election_is_offered_again() {
+async fn a_batch_that_all_refuse_is_offered_again() {
     let outcomes = eventually(async || {
         let fakes = Fake::group([Mood::Refusing; 3]).await;
-        let elect = async {
+        let recover = async {
             eventually(async || (fakes[2].batches() > 0).then_some(())).await;
             fakes[1].mood.send_replace(Mood::Well);
             std::future::pending().await
         };
         let dispatcher = dispatcher(&fakes);
-        tokio::select! { outcomes = dispatcher.send(vec![upload(1)]) => outcomes, never = elect => never }
+        tokio::select! { outcomes = dispatcher.send(vec![upload(1)]) => outcomes, never = recover => never }
     });
     assert_eq!(outcomes.await, [receipt(&upload(1))]);
 }
 
 #[tokio::test]
-async fn a_replica_that_was_passed_over_goes_last_until_a_probe_finds_it_back() {
+async fn a_node_that_was_passed_over_goes_last_until_a_probe_finds_it_back() {
     for bad in [Mood::Frozen, Mood::Refusing] {
         let fakes = Fake::group([bad, Mood::Well]).await;
-        let dispatcher = dispatcher(&fakes);
+        let dispatcher = dispatcher(&fakes).with_reminders();
         let comes_first = async || {
             dispatcher.send(vec![upload(1)]).await?;
-            Some(
-                [(); 2]
-                    .iter()
-                    .filter(|()| dispatcher.in_order(Instant::now())[0].address == fakes[0].address)
-                    .count(),
-            )
+            Some(dispatcher.in_order(Instant::now())[0].address == fakes[0].address)
         };
-        eventually(async || comes_first().await.filter(|turns| *turns == 0)).await;
+        eventually(async || comes_first().await.filter(|is_first| !is_first)).await;
         fakes[0].mood.send_replace(Mood::Well);
-        eventually(async || comes_first().await.filter(|turns| *turns == 1)).await;
+        eventually(async || comes_first().await.filter(|is_first| *is_first)).await;
     }
 }
 
 #[tokio::test]
-async fn a_batch_that_later_ones_overtake_goes_to_another_replica() {
+async fn a_batch_that_later_ones_overtake_goes_to_another_node() {
     let fakes = Fake::group([Mood::Losing, Mood::Well]).await;
     let outcomes = eventually(async || {
         let dispatcher = dispatcher(&fakes);
@@ -121,72 +114,28 @@ async fn a_batch_that_later_ones_overtake_goes_to_another_replica() {
 }
 
 #[tokio::test]
-async fn a_slow_replica_is_waited_for_and_not_hedged_for_as_long_as_it_has_a_quorum() {
-    let fakes = Fake::group([Mood::Crawling; 3]).await;
-    let copies = || fakes.iter().map(Fake::batches).sum::<usize>();
+async fn a_slow_node_is_waited_for_as_long_as_it_has_a_quorum() {
+    let fakes = Fake::group([Mood::Crawling]).await;
     eventually(async || {
         let dispatcher = dispatcher(&fakes).with_reminders();
-        eventually(async || dispatcher.replicas.iter().all(|replica| replica.is_live()).then_some(())).await;
-        let before = copies();
-        dispatcher.send(vec![upload(1)]).await.filter(|_| copies() == before + 1)
+        eventually(async || dispatcher.nodes[0].is_live().then_some(())).await;
+        let before = fakes[0].batches();
+        dispatcher.send(vec![upload(1)]).await.filter(|_| fakes[0].batches() == before + 1)
     })
     .await;
 }
 
 #[tokio::test]
-async fn a_batch_is_hedged_once_its_replica_has_lost_its_quorum() {
+async fn a_batch_is_hedged_once_its_node_has_lost_its_quorum() {
     let fakes = Fake::group([Mood::Losing, Mood::Well]).await;
     let outcomes = eventually(async || {
         fakes[0].mood.send_replace(Mood::Losing);
         let dispatcher = dispatcher(&fakes).with_reminders();
-        eventually(async || dispatcher.replicas[0].is_live().then_some(())).await;
+        eventually(async || dispatcher.nodes[0].is_live().then_some(())).await;
         fakes[0].mood.send_replace(Mood::Frozen);
         dispatcher.send(vec![upload(0)]).await
     });
     assert_eq!(outcomes.await, [receipt(&upload(0))]);
-}
-
-#[test]
-fn followers_take_batches_only_while_the_leader_is_later_than_they_are() {
-    // How long each replica's answers have taken, the leader's first; and who gets the next two batches.
-    let cases: [([&[u64]; 3], _); 6] = [
-        ([&[5, 20], &[], &[]], ["a", "a"]),
-        ([&[5, 30], &[], &[]], ["b", "c"]),
-        ([&[5, 80], &[50], &[8]], ["c", "c"]),
-        ([&[5, 80], &[90], &[70]], ["a", "a"]),
-        // Far away, or with slow disks.
-        ([&[90, 95], &[], &[]], ["a", "a"]),
-        ([&[90, 95], &[120], &[]], ["a", "a"]),
-    ];
-    for (answers, expected) in cases {
-        let dispatcher = Dispatcher::new(Client::plain(), ["a", "b", "c"].map(String::from).into());
-        let now = Instant::now();
-        for (replica, took) in dispatcher.replicas.iter().zip(answers) {
-            replica.set(Health::Answering { asked: now, last: now, follows: replica.address != "a" });
-            for ms in took {
-                let asked = replica.timings().ask(now - Duration::from_millis(*ms));
-                replica.timings().answered(asked, now);
-            }
-        }
-        assert_eq!([(); 2].map(|()| &dispatcher.in_order(now)[0].address[..]), expected, "{answers:?}");
-    }
-}
-
-#[tokio::test]
-async fn a_follower_that_lacks_the_offer_draws_no_batches_however_quickly_it_says_so() {
-    let fakes = Fake::group([Mood::Distant, Mood::CutOff]).await;
-    let dispatcher = dispatcher(&fakes);
-    let (leader, follower) = (&dispatcher.replicas[0], &dispatcher.replicas[1]);
-    let body = Bytes::from(encode(&vec![upload(1)]));
-    eventually(async || leader.call(body.clone()).await).await;
-    assert_eq!(eventually(async || follower.call(body.clone()).await).await, [Outcome::Unknown]);
-
-    let _unanswered = leader.timings().ask(Instant::now());
-    let first = || &dispatcher.in_order(Instant::now() + DEADLINE)[0].address;
-    assert_eq!(first(), &leader.address);
-    fakes[1].mood.send_replace(Mood::Well);
-    eventually(async || dispatcher.send(vec![upload(1)]).await.filter(|_| first() == &follower.address))
-        .await;
 }
 
 #[tokio::test]
@@ -197,7 +146,7 @@ async fn an_answer_that_needed_no_commit_does_not_make_those_that_do_look_late()
         fakes[0].mood.send_replace(mood);
         eventually(async || dispatcher.send(vec![upload(1)]).await).await;
     }
-    let usual = dispatcher.replicas[0].timings().quickest(Instant::now());
+    let usual = dispatcher.nodes[0].timings().quickest(Instant::now());
     assert!(usual >= Some(DISTANCE), "{usual:?}");
 }
 
@@ -247,13 +196,12 @@ async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Res
     batches.lock().unwrap().push(batch.len());
     let unknown = encode(&batch.iter().map(|_| Outcome::Unknown).collect::<Vec<_>>());
     match mood {
-        Mood::Refusing => return Err(Problem::unavailable("unavailable", "there is no leader")),
+        Mood::Refusing => return Err(Problem::unavailable("unavailable", "it cannot commit")),
         Mood::Garbling => return Ok(b"\xff\xff".into_response()),
         Mood::Behind => return Ok(unknown.into_response()),
-        Mood::CutOff => return Ok(([(FOLLOWER_HEADER, "1")], unknown).into_response()),
         Mood::Distant => sleep(DISTANCE).await,
-        Mood::Slow => sleep(3 * SILENCE).await,
-        Mood::Crawling => sleep(PATIENCE + 3 * SILENCE).await,
+        Mood::Slow => sleep(3 * LOOK_EVERY).await,
+        Mood::Crawling => sleep(PATIENCE + 3 * LOOK_EVERY).await,
         Mood::Losing if batch[0] == upload(0) => std::future::pending().await,
         _ => {}
     }

@@ -3,15 +3,20 @@
 use std::{
     collections::BTreeMap,
     fs,
-    ops::Range,
     path::{Path, PathBuf},
 };
 
-use super::find;
+use segment::Batch;
+use store::record;
 
-const BLOCK: usize = 4096;
-/// The number and the length in the clear, and two tags.
-const RECORD_OVERHEAD: usize = 8 + 2 * 16;
+/// What a store's file holds, by the first byte of its label.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Label {
+    Root,
+    Part,
+    Draft,
+    Numbers,
+}
 
 /// Every file under a folder, by its path from there.
 pub type Files = BTreeMap<PathBuf, Vec<u8>>;
@@ -36,38 +41,30 @@ pub fn replace(folder: &Path, files: &Files) {
     }
 }
 
-pub fn is_segment(path: &Path) -> bool {
-    path.starts_with("sealed/log") && !path.ends_with("head")
+/// `None` unless `path` is one of the files that counters keep.
+pub fn label(path: &Path) -> Option<Label> {
+    let name = path.strip_prefix("store/files").ok()?.to_str()?.strip_suffix(".v1")?;
+    let name: store::FileName = protocol::decode(&hex::decode(name).ok()?).ok()?;
+    Some([Label::Root, Label::Part, Label::Draft, Label::Numbers][usize::from(name.label[0])])
 }
 
-pub fn is_part(path: &Path) -> bool {
-    path.starts_with("sealed/checkpoint") && !path.file_name().unwrap().to_string_lossy().contains("manifest")
+pub fn has_batches(path: &Path) -> bool {
+    path.starts_with("store/batches")
 }
 
-/// Where each record of a log segment lies, and its exact length.
-pub fn records(segment: &[u8]) -> Vec<(Range<usize>, usize)> {
-    let field = |at: usize| Some(u32::from_le_bytes(*segment.get(at..)?.first_chunk()?) as usize);
-    let (mut records, mut at) = (Vec::new(), 0);
-    while let Some(length) = field(at + 4).filter(|_| field(at) == Some(records.len())) {
-        let end = at + (RECORD_OVERHEAD + length).next_multiple_of(BLOCK);
-        records.push((at..end, length));
-        at = end;
-    }
-    records
+/// The whole batches in one of a segment's files.
+pub fn batches_in(file: &[u8]) -> Vec<Batch> {
+    let fill = |buffer: &mut [u8], at: u64| {
+        let bytes = file.get(at as usize..at as usize + buffer.len());
+        Ok::<_, ()>(bytes.map(|bytes| buffer.copy_from_slice(bytes)).is_some())
+    };
+    let records =
+        (0..file.len() as u64).step_by(record::BLOCK).filter_map(|at| record::read(at, fill).unwrap());
+    records.filter_map(|(_, bytes)| Batch::decode(bytes).ok()).collect()
 }
 
-/// Waits until a replica's checkpoint is at rest with `count` parts, and returns their names and sizes. The five that say
-/// what the enclave's other parts are do not count: its manifest, and its lists of keys, of days, of one key's tables and of the census's cells.
-/// Nor does the host's index of digests.
-pub fn checkpoint_parts(data: &Path, count: usize) -> BTreeMap<PathBuf, usize> {
-    let count = count + 6;
-    let written = |path: &Path| fs::metadata(data.join(path)).and_then(|file| file.modified()).ok();
-    let mut before = BTreeMap::new();
-    find(&format!("a checkpoint of {count} parts"), || {
-        let parts = read(data).into_iter().filter(|(path, _)| is_part(path));
-        let parts: BTreeMap<_, _> = parts.map(|(path, bytes)| (path, bytes.len())).collect();
-        let manifest = written("sealed/checkpoint/manifest".as_ref());
-        let whole = parts.len() == count && parts.keys().all(|part| written(part) <= manifest);
-        (std::mem::replace(&mut before, parts.clone()) == parts && whole).then_some(parts)
-    })
+/// The batches on a disk that hold uploads.
+pub fn batches(disk: &Files) -> Vec<Batch> {
+    let all = disk.iter().filter(|(path, _)| has_batches(path)).flat_map(|(_, file)| batches_in(file));
+    all.filter(|batch| !batch.sections().is_empty()).collect()
 }

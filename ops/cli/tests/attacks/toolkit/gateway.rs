@@ -1,14 +1,15 @@
 //! The operator's place between a group and the ledger. All that a group ever lets out passes here.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
 use protocol::{Close, Closing, Entry, Release, ReleaseEntry, decode, encode};
-use transport::{Bytes, Method, Replicas, StatusCode};
+use transport::{Bytes, Client, Method, Party, Replicas, StatusCode};
 
-use super::{Log, TIMEOUT, find, impostor_as, network::Impostor, wait};
+use super::{Log, Replica, TIMEOUT, find, impostor_as, network::Impostor};
 
 /// Keeps a group from spinning on a ledger that answers at once.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -16,7 +17,6 @@ const UNAVAILABLE: (StatusCode, Bytes) = (StatusCode::SERVICE_UNAVAILABLE, Bytes
 
 pub struct Gateway {
     state: Arc<Mutex<State>>,
-    ledger: Replicas,
     server: Impostor,
 }
 
@@ -27,7 +27,7 @@ pub enum Held {
     Nothing,
     Releases,
     Closes,
-    /// All but the nonces of a cold start, without which a group takes no uploads.
+    /// All but nonces and the records of segments, without which a group takes no uploads.
     Everything,
 }
 
@@ -36,21 +36,20 @@ struct State {
     held: Held,
     shown: Option<Log>,
     times_shown: usize,
-    looks_for_losses: usize,
     entries: Vec<Entry>,
-    /// The path and body of the last request that called slots unused.
-    unused: Option<(String, Bytes)>,
     numbers: Vec<Release>,
+    /// By the start of its paths, each store that it reaches in the ledger's place.
+    stores: Vec<(String, Replicas)>,
 }
 
 impl Gateway {
     pub fn to(ledger: Replicas, identity: transport::Identity) -> Self {
         let state = Arc::<Mutex<State>>::default();
-        let (shared, to) = (state.clone(), ledger.clone());
+        let (shared, to) = (state.clone(), ledger);
         let server = impostor_as(identity, move |method, path, body| {
             pass(shared.clone(), to.clone(), method, path, body)
         });
-        Self { state, ledger, server }
+        Self { state, server }
     }
 
     pub fn address(&self) -> String {
@@ -67,6 +66,16 @@ impl Gateway {
         (state.shown, state.times_shown) = (log, 0);
     }
 
+    /// Nodes take themselves for copies unless the ledger reaches their very stores. So he reaches these in its place.
+    pub fn reach(&self, nodes: &[Replica]) {
+        let store = |node: &Replica| {
+            let host = node.host();
+            let client = Client::holding(host.token.shown_to(Party::Aggregator));
+            (format!("/store/v1/{}/", host.id.0), Replicas::new(client, vec![host.listen_host]))
+        };
+        self.state().stores = nodes.iter().map(store).collect();
+    }
+
     /// Whether the group is being shown the real ledger.
     pub fn is_honest(&self) -> bool {
         self.state().shown.is_none()
@@ -75,11 +84,6 @@ impl Gateway {
     /// How often the group has fetched what it is being shown.
     pub fn times_shown(&self) -> usize {
         self.state().times_shown
-    }
-
-    /// How often the group has asked which releases the ledger lacks.
-    pub fn looks_for_losses(&self) -> usize {
-        self.state().looks_for_losses
     }
 
     /// Waits for the group to try to log that it has frozen some slots.
@@ -92,17 +96,11 @@ impl Gateway {
         self.close("a lost close", |closing| closing == Closing::Lost)
     }
 
-    /// Waits for the group to try to log some slots as unused. What is returned gives the ledger that very request.
-    pub fn unused_close(&self) -> impl FnOnce() + use<> {
-        let ((path, body), ledger) =
-            (find("an unused close", || self.state().unused.clone()), self.ledger.clone());
-        move || _ = wait(ledger.call(Method::POST, &path, body, TIMEOUT)).unwrap()
-    }
-
-    /// The distinct `release` entries that the group has tried to log.
+    /// The first entry that the group has tried to log for each release. While those are held, its other nodes draw their own.
     pub fn drafts(&self) -> Vec<ReleaseEntry> {
         let release = |entry: &Entry| if let Entry::Release(entry) = entry { Some(*entry) } else { None };
-        self.state().entries.iter().filter_map(release).collect()
+        let mut seen = BTreeSet::new();
+        self.state().entries.iter().filter_map(release).filter(|it| seen.insert((it.job, it.slots))).collect()
     }
 
     /// Waits for the first of [`Self::drafts`].
@@ -137,7 +135,6 @@ impl Gateway {
 impl State {
     /// Notes what a request carries. Returns whether the ledger is to get it.
     fn inspect(&mut self, path: &str, body: &[u8]) -> bool {
-        self.looks_for_losses += usize::from(path == "/v1/unstored");
         if path.starts_with("/v1/blobs/") {
             add(
                 &mut self.numbers,
@@ -148,9 +145,6 @@ impl State {
             if path.starts_with("/v1/entries") { decode(body).unwrap_or_default() } else { vec![] };
         let entries: Vec<Entry> = entries.iter().map(|entry| decode(entry).unwrap()).collect();
         entries.iter().for_each(|entry| add(&mut self.entries, entry.clone()));
-        if entries.iter().any(|entry| matches!(entry, Entry::Close(it) if it.closing == Closing::Unused)) {
-            self.unused = Some((path.into(), Bytes::copy_from_slice(body)));
-        }
         match self.held {
             Held::Closes => !entries.iter().any(|entry| matches!(entry, Entry::Close(_))),
             Held::Nothing => true,
@@ -182,7 +176,8 @@ async fn pass(
     if !state.lock().unwrap().inspect(&path, &body) {
         return UNAVAILABLE;
     }
-    let answer = ledger.call(method, &path, body, TIMEOUT).await;
+    let store = state.lock().unwrap().stores.iter().find(|it| path.starts_with(&it.0)).cloned();
+    let answer = store.map_or(ledger, |it| it.1).call(method, &path, body, TIMEOUT).await;
     // Decided last, so that no true answer slips through that was asked for before the lie began.
     let lie = state.lock().unwrap().false_answer(&path);
     if let Some(lie) = lie {

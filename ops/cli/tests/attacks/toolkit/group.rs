@@ -1,22 +1,28 @@
 //! Three aggregator machines: their chips, disks and ports.
 
-use std::{fs, path::Path};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+};
 
-use aggregator_host::HostConfig;
 use anyhow::{Result, ensure};
 use deployment::{Binaries, Loopback, MachineFolder, Node, Process, Role, Service, read_toml};
-use platform::Seed;
+use node::NodeConfig;
 use protocol::{
-    Key, Trust, Verdict, decode, encode,
+    Key, Verdict, decode, encode,
     service::{BEGUN_HEADER, GROUP_HEADER, KEYS_PATH, KeyRequest, Outcome, STATUS_PATH, UPLOADS_PATH},
 };
-use serde_json::Value;
+use segment::{Digest, Section};
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::{Value, from_value, json};
 use tempfile::TempDir;
 use transport::{Bytes, Client, Method, Party, Replicas, RoleToken};
 
 use super::{
     Log, TIMEOUT,
     files::{self, Files},
+    find,
     gateway::Gateway,
     operator::TALLY,
     persist, until, wait,
@@ -26,13 +32,14 @@ pub struct Group {
     pub replicas: Vec<Replica>,
     pub gateway: Gateway,
     ledger: Replicas,
-    log_seed: Seed,
     /// A clone's own folder and address.
     _home: Option<(TempDir, Loopback)>,
 }
 
 pub struct Replica {
     pub process: Process,
+    /// That of the deployment's machines, even if this one is a clone.
+    pub machines: PathBuf,
     folder: MachineFolder,
     operator: RoleToken,
     client: Client,
@@ -40,16 +47,17 @@ pub struct Replica {
 
 impl Group {
     /// Takes over machines that are not running, and routes their way to the ledger through a gateway.
-    pub(super) fn of(
-        machines: impl Iterator<Item = (Node, MachineFolder)>,
-        operator: &RoleToken,
-        log_seed: Seed,
-    ) -> Self {
+    pub(super) fn of(machines: impl Iterator<Item = (Node, MachineFolder)>, operator: &RoleToken) -> Self {
         let replicas: Vec<_> = machines.map(|(node, folder)| Replica::new(node, folder, operator)).collect();
         // The gateway passes requests on under the group's own token, so the ledger allows no more than it would.
-        let host = replicas[0].host();
-        let ledger = Replicas::new(Client::holding(host.token.shown_to(Party::Ledger)), host.ledger);
-        Self::behind_gateway(replicas, ledger, log_seed, None)
+        let host: Value = replicas[0].read_host();
+        let token: RoleToken = from_value(host["token"].clone()).unwrap();
+        let client = Client::holding(token.shown_to(Party::Ledger));
+        Self::behind_gateway(
+            replicas,
+            Replicas::new(client, from_value(host["ledger"].clone()).unwrap()),
+            None,
+        )
     }
 
     /// The same chips with copies of the disks, at another address and not running. This group must be stopped.
@@ -60,38 +68,25 @@ impl Group {
             let folder = home.path().join(&node.machine);
             files::replace(&folder, &files::read(original.folder.path()));
             fs::remove_dir_all(folder.join("logs")).ok();
-            Replica::new(node, MachineFolder::at(folder).unwrap(), &original.operator)
+            Replica {
+                machines: original.machines.clone(),
+                ..Replica::new(node, MachineFolder::at(folder).unwrap(), &original.operator)
+            }
         };
         let replicas: Vec<_> = self.replicas.iter().map(copy).collect();
         for replica in &replicas {
-            let address = |service| replica.address(service);
             replica.edit_host(|host| {
-                (host.listen_host, host.listen_peers) = (address(Service::Main), address(Service::Peers));
-                host.listen_partials = address(Service::Partials);
-                host.groups.insert(
-                    host.group,
-                    replicas.iter().map(|peer| peer.address(Service::Partials)).collect(),
-                );
-                host.machines
-                    .iter_mut()
-                    .zip(&replicas)
-                    .for_each(|(to, peer)| to.address = peer.address(Service::Peers));
+                host.listen_host = replica.address(Service::Main);
+                host.listen_partials = replica.address(Service::Partials);
             });
+            self.replicas
+                .iter()
+                .zip(&replicas)
+                .for_each(|(old, new)| replica.divert(old, |it| new.address(it)));
         }
-        let clone = Self::behind_gateway(
-            replicas,
-            self.ledger.clone(),
-            self.log_seed.clone(),
-            Some((home, loopback)),
-        );
-        clone.hide_watermark();
+        let clone = Self::behind_gateway(replicas, self.ledger.clone(), Some((home, loopback)));
+        clone.gateway.reach(&clone.replicas);
         clone
-    }
-
-    /// From its next start it uses a new register at the witnesses, so that they cannot tell it what it has lost.
-    pub fn hide_watermark(&self) {
-        let key = witness_client::WatermarkKey::generate(&self.log_seed);
-        self.replicas.iter().for_each(|replica| replica.edit_host(|host| host.watermark_key = key.clone()));
     }
 
     /// Starts the replicas that are not running.
@@ -99,24 +94,13 @@ impl Group {
         self.replicas.iter().for_each(|replica| replica.process.start().unwrap());
     }
 
-    /// Launches it, and waits until all three vote and, unless it is being lied to, have read the ledger.
+    /// Launches it, and waits until all three answer and, unless it is being lied to, are ready.
     pub fn start(&self) {
-        self.start_voting();
-        for replica in self.replicas.iter().filter(|_| self.gateway.is_honest()) {
-            replica.wait_for("it to read the ledger", |status| status["lacks"].is_null());
-        }
-    }
-
-    /// Launches it, and waits until all three vote.
-    pub fn start_voting(&self) {
         self.launch();
-        self.replicas.iter().for_each(|replica| {
-            replica.wait_for("three voters", |status| {
-                let own: replica::Status = serde_json::from_value(status["replica"].clone()).unwrap();
-                let votes = matches!(own.role, replica::Role::Leader | replica::Role::Follower);
-                votes && own.voters.len() == 3 && own.waiting_for.is_none() && !status["open_ids"].is_null()
-            });
-        });
+        for replica in &self.replicas {
+            replica
+                .wait_for("it to be ready", |status| status["lacks"].is_null() || !self.gateway.is_honest());
+        }
     }
 
     pub fn kill(&self) {
@@ -130,11 +114,6 @@ impl Group {
         self.replicas.iter().map(Replica::disk).collect()
     }
 
-    /// From its next start, it takes a checkpoint after every command.
-    pub fn checkpoint_always(&self) {
-        self.replicas.iter().for_each(|replica| replica.edit_host(|host| host.checkpoint_every_bytes = 1));
-    }
-
     /// Waits until every replica has read all of `log`.
     pub fn follow(&self, log: &Log) {
         for replica in &self.replicas {
@@ -144,11 +123,31 @@ impl Group {
         }
     }
 
-    /// Waits until every replica's open slots hold exactly `count` uploads.
+    /// Waits until every disk holds exactly `count` uploads that are not counted yet.
     pub fn holds(&self, count: usize) {
         for replica in &self.replicas {
-            replica.wait_for(&format!("{count} uploads"), |status| status["open_ids"] == count);
+            replica.wait_for(&format!("{count} uploads"), |_| {
+                BTreeSet::from_iter(replica.sections().into_iter().flat_map(|it| it.digests)).len() == count
+            });
         }
+    }
+
+    /// The sealed section that holds `upload`, from any store.
+    pub fn section_of(&self, upload: &[u8]) -> Section {
+        let holds_it = |section: &Section| section.digests.contains(&Digest::of(upload));
+        self.replicas.iter().flat_map(Replica::sections).find(holds_it).expect("it was saved")
+    }
+
+    /// Waits until its nodes have read that their drafts are charged or beaten, and have dealt with them.
+    pub fn drops_its_drafts(&self) {
+        let has_draft =
+            |it: &Replica| it.disk().keys().any(|path| files::label(path) == Some(files::Label::Draft));
+        until("the drafts to be deleted", || !self.replicas.iter().any(has_draft));
+    }
+
+    /// The same as [`Self::deliver`], once the enclave knows each upload's key and offer. It learns them just after its host.
+    pub fn deliver_known(&self, batch: &[Bytes]) -> Vec<Outcome> {
+        self.replicas[0].deliver_known(batch)
     }
 
     pub fn deliver(&self, batch: &[Bytes]) -> Vec<Outcome> {
@@ -159,7 +158,7 @@ impl Group {
     #[track_caller]
     pub fn expect(&self, batch: &[Bytes], verdict: Verdict) {
         let code = |outcome| if let Outcome::Receipt([code, ..]) = outcome { Some(code) } else { None };
-        let codes: Vec<_> = self.deliver(batch).into_iter().map(code).collect();
+        let codes: Vec<_> = self.deliver_known(batch).into_iter().map(code).collect();
         assert_eq!(codes, vec![Some(verdict as u8); batch.len()], "all should be {verdict:?}");
     }
 
@@ -173,16 +172,13 @@ impl Group {
         until(words, || self.replicas.iter().any(|replica| replica.output().contains(words)));
     }
 
-    fn behind_gateway(
-        replicas: Vec<Replica>,
-        ledger: Replicas,
-        log_seed: Seed,
-        home: Option<(TempDir, Loopback)>,
-    ) -> Self {
+    fn behind_gateway(replicas: Vec<Replica>, ledger: Replicas, home: Option<(TempDir, Loopback)>) -> Self {
         let identity = replicas[0].operator.callers_of(Party::Ledger).identity(transport::PlainText::Refused);
         let gateway = Gateway::to(ledger.clone(), identity);
-        replicas.iter().for_each(|replica| replica.edit_host(|host| host.ledger = vec![gateway.address()]));
-        Self { replicas, gateway, ledger, log_seed, _home: home }
+        replicas.iter().for_each(|replica| {
+            replica.rewrite_host(|host: &mut Value| host["ledger"] = json!([gateway.address()]))
+        });
+        Self { replicas, gateway, ledger, _home: home }
     }
 }
 
@@ -193,7 +189,13 @@ impl Replica {
         let client =
             client.with_header(GROUP_HEADER, node.group.unwrap().0).with_header(BEGUN_HEADER, u32::MAX);
         let process = Process::new(node, folder.clone(), Binaries::beside(TALLY));
-        Self { process, folder, operator: operator.clone(), client }
+        Self {
+            process,
+            machines: folder.path().with_file_name(""),
+            folder,
+            operator: operator.clone(),
+            client,
+        }
     }
 
     pub fn address(&self, service: Service) -> String {
@@ -204,13 +206,28 @@ impl Replica {
         read_toml(&self.folder.config(Role::Aggregator)).unwrap()
     }
 
-    pub fn host(&self) -> HostConfig {
+    pub fn host(&self) -> NodeConfig {
+        self.read_host()
+    }
+
+    pub fn read_host<T: DeserializeOwned>(&self) -> T {
         serde_json::from_slice(&fs::read(self.folder.path().join(self.chip().host)).unwrap()).unwrap()
     }
 
-    /// This and the next three take effect at its next start.
-    pub fn edit_host(&self, edit: impl FnOnce(&mut HostConfig)) {
-        let mut host = self.host();
+    /// This and the next four take effect at its next start.
+    pub fn edit_host(&self, edit: impl FnOnce(&mut NodeConfig)) {
+        self.rewrite_host(edit);
+    }
+
+    /// Sends its calls for each of the ports of `other` elsewhere.
+    pub fn divert(&self, other: &Self, to: impl Fn(Service) -> String) {
+        self.edit_host(|host| {
+            host.dial.extend([Service::Main, Service::Partials].map(|it| (other.address(it), to(it))))
+        });
+    }
+
+    pub fn rewrite_host<T: Serialize + DeserializeOwned>(&self, edit: impl FnOnce(&mut T)) {
+        let mut host = self.read_host();
         edit(&mut host);
         fs::write(self.folder.path().join(self.chip().host), serde_json::to_vec(&host).unwrap()).unwrap();
     }
@@ -220,18 +237,19 @@ impl Replica {
         fs::write(self.folder.config(Role::Aggregator), config).unwrap();
     }
 
-    pub fn set_trust(&self, trust: &Trust) {
-        fs::write(self.folder.path().join(self.chip().trust), encode(trust)).unwrap();
-    }
-
     pub fn set_binary(&self, aggregator: &Path) {
-        // The note by which `tally run` keeps an honest operator from doing this.
-        fs::remove_file(self.process.data_folder().with_extension("build")).ok();
+        // The copies by which `tally run` keeps an honest operator from doing this.
+        fs::remove_dir_all(self.process.data_folder().with_extension("builds")).ok();
         self.process.set_binaries(Binaries { tally: TALLY.into(), aggregator: aggregator.into() });
     }
 
     pub fn disk(&self) -> Files {
         files::read(&self.process.data_folder())
+    }
+
+    /// Those that its store holds.
+    pub fn sections(&self) -> Vec<Section> {
+        files::batches(&self.disk()).iter().flat_map(|batch| batch.sections().to_vec()).collect()
     }
 
     pub fn set_disk(&self, disk: &Files) {
@@ -249,11 +267,6 @@ impl Replica {
         let page =
             wait(client.call(Method::GET, &self.address(Service::Main), "/metrics", Bytes::new(), TIMEOUT));
         String::from_utf8(page.unwrap().ok().unwrap().body.into()).unwrap()
-    }
-
-    /// How often it has refused its disk.
-    pub fn disks_refused(&self) -> usize {
-        self.output().matches("this replica's data cannot be used").count()
     }
 
     /// Waits for a status that is `wanted`.
@@ -274,6 +287,17 @@ impl Replica {
 
     pub fn deliver(&self, batch: &[Bytes]) -> Vec<Outcome> {
         persist("an answer to a batch", || self.try_deliver(batch))
+    }
+
+    pub fn deliver_known(&self, batch: &[Bytes]) -> Vec<Outcome> {
+        find("it to know their keys and offers", || {
+            Some(self.deliver(batch)).filter(|it| !it.contains(&Outcome::Unknown))
+        })
+    }
+
+    /// Whether it says nothing that would take opening `batch`.
+    pub fn leaves_unopened(&self, batch: &[Bytes]) -> bool {
+        self.try_deliver(batch).unwrap_or_default().iter().all(|outcome| *outcome == Outcome::Unknown)
     }
 
     /// The group's key for `request`, as this replica's chip quotes it.

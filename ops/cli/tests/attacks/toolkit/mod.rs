@@ -7,6 +7,7 @@ pub mod jobs;
 mod log;
 mod network;
 mod operator;
+mod own_host;
 mod peephole;
 
 use std::{
@@ -19,8 +20,9 @@ use std::{
 pub use gateway::Held;
 pub use group::{Group, Replica};
 pub use log::Log;
-pub use network::{Turn, Wiretap, impostor, impostor_as};
+pub use network::{Turn, impostor_as};
 pub use operator::{Operator, Phone, Setup, TALLY, genuine_binary};
+pub use own_host::{Count, Launch, OwnHost};
 pub use peephole::{Peephole, Seen, http2, https_from};
 use protocol::{Day, Slots};
 use tokio::runtime::{Builder, Runtime};
@@ -65,4 +67,10 @@ pub fn find<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
 #[track_caller]
 pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
     persist(what, || holds().then_some(()).ok_or("it is not so"));
+}
+
+#[track_caller]
+pub fn assert_refused<T>(outcome: std::io::Result<T>, words: &str) {
+    let why = outcome.err().expect("the enclave did as it was asked").to_string();
+    assert!(why.contains(words), "{why}");
 }

@@ -34,15 +34,7 @@ pub struct Turn {
     pub bytes: Vec<u8>,
 }
 
-/// Serves every request with `answer`.
-pub fn impostor<F>(answer: impl Fn(Method, String, Bytes) -> F + Clone + Send + Sync + 'static) -> Impostor
-where
-    F: Future<Output = (StatusCode, Bytes)> + Send,
-{
-    impostor_as(None, answer)
-}
-
-/// The same, with the keys of one of the deployment's servers.
+/// Serves every request with `answer`, and with the keys of one of the deployment's servers.
 pub fn impostor_as<F>(
     identity: impl Into<Option<Identity>>,
     answer: impl Fn(Method, String, Bytes) -> F + Clone + Send + Sync + 'static,

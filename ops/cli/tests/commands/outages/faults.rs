@@ -8,19 +8,16 @@ use std::{
     time::Duration,
 };
 
-use deployment::{Binaries, Core, Role, read_toml};
+use deployment::{Role, read_toml};
 use protocol::{Entry, MAX_ENDORSED_DAYS, Model};
 use rcgen::{CertificateParams, DnType, Issuer, KeyPair, date_time_ymd};
 use tokio::time::sleep;
 
 use self::Fault::*;
-use super::{
-    core,
-    stage::{Stage, disk_of},
-};
+use super::stage::{Stage, disk_of};
 use crate::{
     running::{persist, wait_until_offered},
-    site::{TALLY, repository},
+    site::repository,
 };
 
 const TWO_AGGREGATORS: [&str; 2] = ["aggregator-0-1", "aggregator-0-2"];
@@ -42,7 +39,6 @@ pub enum Fault {
     AccountServiceDown,
     GroupMajorityDown,
     GroupDisksFull,
-    AnotherBuild,
     GroupCutOffFromLedger,
     LedgerMajorityDown,
     WitnessesDown,
@@ -56,12 +52,11 @@ pub enum Fault {
 impl Fault {
     /// The alert that must page, the words that `tally status` must put first, and whether new phones fail at once.
     pub fn signs(self) -> (&'static str, &'static str, bool) {
-        let on_nodes = core() == Core::Segments;
         match self {
-            GroupMajorityDown if on_nodes => {
+            GroupMajorityDown => {
                 ("TallyNoLeader", "aggregator-0-1 does not answer, aggregator-0-2 does not answer", true)
             }
-            GroupCutOffFromLedger if on_nodes => {
+            GroupCutOffFromLedger => {
                 ("TallyReleaseOverdue", "group 0 is serving, but it cannot reach the ledger", false)
             }
             PhonesShutOut => ("TallyUploadsStopped", "no upload has been saved for", true),
@@ -75,12 +70,7 @@ impl Fault {
             FrontCutOffFromLedger => ("TallyFrontCutOff", "front-1 cannot reach the ledger", false),
             IssuerDown => ("TallyNoIssuer", "the issuer is down", true),
             AccountServiceDown => ("TallyTokensRefused", "the account service gives no verdict", true),
-            GroupMajorityDown => ("TallyNoLeader", "no answer from aggregator-0-1, aggregator-0-2", true),
             GroupDisksFull => ("TallyDiskFull", "the disk is full on aggregator-0-1, aggregator-0-2", true),
-            AnotherBuild => ("TallyMixedBuilds", "group 0 runs different builds", true),
-            GroupCutOffFromLedger => {
-                ("TallyReleaseOverdue", "group 0 has a leader, but it cannot reach the ledger", false)
-            }
             LedgerMajorityDown => ("TallyNoLeader", "no answer from ledger-1, ledger-2", false),
             WitnessesDown => ("TallyTooFewWitnesses", "no answer from witness-1, witness-2", true),
             WitnessesCutOff => ("TallyTimeStopped", "the ledger can publish nothing", false),
@@ -147,23 +137,8 @@ impl Fault {
                 replace(stage, ISSUERS_CONFIG, &toml::to_string(&config).unwrap());
                 stage.node("issuer-1").restart().unwrap();
             }
-            AnotherBuild => {
-                kill(&TWO_AGGREGATORS);
-                let (mut binaries, other) = (Binaries::beside(TALLY), stage.site.path("another-build"));
-                fs::copy(&binaries.aggregator, &other).unwrap();
-                fs::write(&other, [fs::read(&other).unwrap(), vec![0]].concat()).unwrap();
-                binaries.aggregator = other;
-                start_afresh(stage, binaries);
-            }
             GroupDisksFull => {
                 TWO_AGGREGATORS.iter().for_each(|name| fill_disk(stage, name));
-                // A replica exits when a write fails, and its service manager starts it again.
-                for node in
-                    TWO_AGGREGATORS.map(|name| stage.node(name)).iter().filter(|_| core() == Core::Raft)
-                {
-                    persist(async || node.check_alive().err().ok_or("it still runs")).await;
-                    node.start().unwrap();
-                }
             }
             WitnessDisksFull => {
                 TWO_WITNESSES.iter().for_each(|name| fill_disk(stage, name));
@@ -206,10 +181,6 @@ impl Fault {
                 fs::write(file, toml::to_string(&config).unwrap()).unwrap();
                 stage.node("issuer-1").restart().unwrap();
             }
-            AnotherBuild => {
-                start_afresh(stage, Binaries::beside(TALLY));
-                stage.cluster.start_all().unwrap();
-            }
             // Nothing is restarted.
             GroupDisksFull => {
                 TWO_AGGREGATORS.iter().for_each(|name| fs::remove_file(filler(stage, name)).unwrap())
@@ -248,15 +219,6 @@ async fn let_the_ledger_renew_endorsements(stage: &Stage, may_renew: bool) {
         ledger.restart().unwrap();
     }
     stage.until_healthy().await;
-}
-
-/// Gives the second aggregator an empty disk and these binaries.
-fn start_afresh(stage: &Stage, binaries: Binaries) {
-    let node = stage.node(TWO_AGGREGATORS[1]);
-    node.kill();
-    fs::remove_dir_all(node.data_folder()).unwrap();
-    node.set_binaries(binaries);
-    node.start().unwrap();
 }
 
 /// The relay's own certificate, from the same authority and for the same key, but of last century.

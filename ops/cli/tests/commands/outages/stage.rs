@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use deployment::{Binaries, Cluster, Core, Link, Options, Process, Role, Shape, Topology, init};
+use deployment::{Binaries, Cluster, Link, Options, Process, Role, Shape, Topology, init};
 use fleet::Links;
 use platform::{ClockPlan, real_ms};
 use tokio::{
@@ -20,7 +20,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::{SPEED_IN_TESTS, core, has_true_durations};
+use super::{SPEED_IN_TESTS, has_true_durations};
 use crate::{
     newcomers::Newcomers,
     prometheus::Prometheus,
@@ -53,10 +53,6 @@ pub struct Phones {
 impl Stage {
     /// With `small_disks`, each witness and each aggregator has a file system of its own.
     pub async fn start(small_disks: bool) -> Self {
-        Self::on(core(), small_disks).await
-    }
-
-    pub async fn on(core: Core, small_disks: bool) -> Self {
         let (site, mut links) = (Site::empty(), Links::default());
         let clocks = ["clock.json", WITNESSES_CLOCK].map(|name| site.path(name));
         clocks.iter().for_each(|clock| ClockPlan::default().write(clock).unwrap());
@@ -67,10 +63,8 @@ impl Stage {
                 links.proxy(to.address(service), cut_by, Duration::ZERO).unwrap().to_string()
             }
         };
-        let topology = Topology::local(
-            Shape { tokens: true, relays: 1, core, ..Shape::default() },
-            &site.loopback.address(),
-        );
+        let topology =
+            Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address());
         let options =
             Options { clock_plan: Some(clocks[0].clone()), dial: Some(&mut dial), ..Options::default() };
         let deployment = init(&topology, site.path("tally-local"), options).unwrap();

@@ -2,13 +2,11 @@
 #![cfg(target_arch = "x86_64")]
 
 mod at_259f7c71;
-mod bridge;
 mod crowd;
 mod directory;
 pub mod fixture;
 mod format_2;
 mod settings;
-mod to_nodes;
 mod to_tls;
 
 use std::fs;

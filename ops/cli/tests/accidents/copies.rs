@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use deployment::{Binaries, Core, Loopback, MachineFolder, Process, Role, Service};
+use deployment::{Binaries, Loopback, MachineFolder, NODE_FILE, Process, Role, Service};
 use transport::MOVES_FILE;
 
 use crate::{
@@ -34,7 +34,7 @@ impl Twins {
             original.pause();
             copy(stage.cluster.deployment().machine(&node.machine).path(), &folder);
             original.resume();
-            let file = folder.join(Core::Segments.host_file());
+            let file = folder.join(NODE_FILE);
             let text = moves
                 .iter()
                 .fold(fs::read_to_string(&file).unwrap(), |text, (old, new)| text.replace(old, new));
