@@ -229,9 +229,7 @@ def attacks(s):
 @scenario(load_s=130, hour_s=2)
 def peak_changes(s):
     """An upgrade, a new group, new weights and three new machines, each with faults in its middle. The new groups serve from 96 s."""
-    # Nodes upgrade in place, where Raft makes a new group.
-    upgraded = int(base.CORE == "raft")
-    for words in [["upgrade", s.new_build(), "--commit", "next"], ["group", "add"], ["group", "weigh", f"{upgraded}=70", f"{upgraded + 1}=130"]]:
+    for words in [["upgrade", s.new_build(), "--commit", "next"], ["group", "add"], ["group", "weigh", "0=70", "1=130"]]:
         began, finish = s.now_s(), s.attempt(*words)
         s.hold(s.chance.choice([0.1, 0.4]))
         s.restart(s.ranked("aggregator")[0], s.ranked("ledger")[0])

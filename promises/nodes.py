@@ -186,5 +186,4 @@ SCENARIOS = {
     f"{name}-{seed}": (partial(in_turn, steps=steps), {"start_hour": seed * 5 % 23, "tmpfs": stores_fill in steps})
     for seed in range(1, 49)
     for name, steps in STEPS.items()
-    if play.CORE == "segments"
 }

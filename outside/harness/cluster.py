@@ -15,8 +15,6 @@ from .network import Network
 
 # Only a cluster that is stuck should meet this, however slow the machine.
 DEADLINE_S = 180
-# Small enough that a Raft group's restarts begin from checkpoints.
-CHECKPOINT_BYTES = 48 << 10
 # Some dozens of uploads, and far more than fronts send to a node that has no batches.
 SAMPLE_BYTES = 48 << 10
 
@@ -108,5 +106,3 @@ class Cluster:
 def configure(machine):
     if machine.role == "issuer":
         accounts.serve_for(machine)
-    if (path := machine.folder / "aggregator-host.json").exists():
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"checkpoint_every_bytes": CHECKPOINT_BYTES}))

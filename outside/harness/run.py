@@ -32,7 +32,7 @@ class Run:
         self.site, self.schedule, self.crowds, self.rate = Site(folder), schedule, crowds, rate
         self.chance = random.Random(schedule.seed)
         self.site.clock.set((int(time.time()) // 86_400 * 24 + schedule.start_hour) * 3600, speed=0)
-        self.cluster = Cluster(self.site, tally, {"core": "segments"} | schedule.shape, workload.SECRET[:14])
+        self.cluster = Cluster(self.site, tally, schedule.shape, workload.SECRET[:14])
         self.processes = multiprocessing.get_context("spawn")
         self.stopping, self.progress, self.clients = self.processes.Event(), crowd.Progress(self.processes), []
         self.rush = rush.Signals(self.processes)

@@ -210,10 +210,6 @@ impl File {
         self.durable.length = self.contents.length;
     }
 
-    pub fn is_synced(&self) -> bool {
-        self.unsynced_pages.is_empty()
-    }
-
     /// The pages can still be read until the next power cut, but no later sync will write them.
     pub fn fail_to_sync(&mut self) {
         self.unsynced_pages.clear();

@@ -24,11 +24,6 @@ fn assert_it_opens_whole(core: &str) {
 }
 
 #[test]
-fn groups_that_run_raft_and_their_phones_open_whole() {
-    assert_it_opens_whole("raft");
-}
-
-#[test]
 fn nodes_and_their_phones_open_whole() {
     assert_it_opens_whole("segments");
 }

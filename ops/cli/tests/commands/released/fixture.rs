@@ -85,19 +85,6 @@ impl Fixture {
         Self { site }
     }
 
-    /// Copies the stopped deployment, and what was kept beside it, to where a fixture's `part` is made.
-    pub fn freeze_as(&self, part: &str) {
-        let (folder, made_in) = (self.site.folder.path(), format!("{MADE_IN}/{part}"));
-        fs::create_dir(&made_in).unwrap();
-        let mut copy = Command::new("cp");
-        run(copy.args(["-a", "clock.json", "seen", "tokens", "tally-local", &made_in]).current_dir(folder));
-        for path in paths_in(Path::new(&made_in)) {
-            if path.extension().is_some_and(|it| it == "toml" || it == "json") {
-                replace_in(&path, folder.to_str().unwrap(), &made_in);
-            }
-        }
-    }
-
     /// What that release said before it was stopped, by the name of its file in `seen/`.
     pub fn seen(&self, name: &str) -> Value {
         serde_json::from_slice(&fs::read(self.site.path("seen").join(name)).unwrap()).unwrap()

@@ -5,7 +5,7 @@ use platform::FencingToken;
 use transport::{Bytes, Client, Method, PlainText, StatusCode};
 use witness_client::LogKey;
 
-use super::fixture::{Fixture, with_archive, with_fixture};
+use super::fixture::{Fixture, with_archive};
 use crate::{
     links::until_prometheus_scrapes_all_over_tls,
     monitoring::shell,
@@ -68,23 +68,13 @@ fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
 }
 
 #[test]
-fn from_release_0_1() {
-    with_fixture(assert_a_rotation_ends_plain_text);
-}
-
-#[test]
-fn from_format_2_with_raft() {
-    with_archive("deployments-format-2.tar.xz", Some("raft"), assert_a_rotation_ends_plain_text);
-}
-
-#[test]
 fn from_format_2_with_nodes() {
     with_archive("deployments-format-2.tar.xz", Some("segments"), assert_a_rotation_ends_plain_text);
 }
 
 #[test]
 fn op75_a_relay_whose_folder_was_handed_away_stops_no_rotation() {
-    with_archive("deployments-format-2.tar.xz", Some("raft"), |Fixture { site }| {
+    with_archive("deployments-format-2.tar.xz", Some("segments"), |Fixture { site }| {
         let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
         eventually(|| site.run("status"));
         shell(site, "mv tally-local/machines/relay-1 another-party", "");
