@@ -15,7 +15,6 @@ mod check_in;
 mod columns;
 mod days;
 mod disks;
-mod elections;
 mod faults;
 mod footprint;
 mod handset;

@@ -10,7 +10,7 @@ use anyhow::Result;
 use front::api;
 use futures_util::{
     FutureExt,
-    future::{join, try_join_all},
+    future::{try_join_all},
 };
 use protocol::Slot;
 use tokio::{
@@ -24,7 +24,6 @@ use crate::{
     analysts::{Analysts, observe},
     attacks::attacks,
     check_in::{check_ins, polls},
-    elections,
     faults::{self, FaultReport, Faults},
     footprint::{self, Footprint},
     jobs::Jobs,
@@ -55,8 +54,6 @@ pub struct Played {
     pub unhealed: Option<String>,
     /// In order.
     pub footprint: Vec<Footprint>,
-    /// See [`elections::count`].
-    pub elections: Option<u64>,
 }
 
 /// Plays the workload, and returns once the mirror holds every entry that any client relied on.
@@ -102,14 +99,14 @@ pub async fn play(
 
     let story = async {
         let undone = try_join_all(playing.into_iter().map(async |fault| fault.await?));
-        let sampled = join(footprint::sample(world, cluster), elections::count(world, cluster)).map(Ok);
+        let sampled = footprint::sample(world, cluster).map(Ok);
         let (reports, samples, ()) = tokio::try_join!(undone, sampled, drain(world, jobs, cluster, &busy))?;
         let patience =
             if reports.iter().any(FaultReport::lost_the_log) { PATIENCE_WITHOUT_A_LOG } else { PATIENCE };
         await_releases(world, &analysts, patience).await;
         anyhow::Ok((reports, samples))
     };
-    let (faults, (footprint, elections)) = tokio::select! {
+    let (faults, footprint) = tokio::select! {
         reports = story => reports?,
         Err(error) = first_failure(&mut background) => return Err(error),
     };
@@ -120,7 +117,7 @@ pub async fn play(
         None => None,
     };
     let unexpected_exits = exits.try_iter().collect();
-    Ok(Played { faults, releases: analysts.standings(), unexpected_exits, unhealed, footprint, elections })
+    Ok(Played { faults, releases: analysts.standings(), unexpected_exits, unhealed, footprint })
 }
 
 fn start_publishing(world: &Arc<World>, jobs: &Jobs, busy: &TaskTracker, tasks: &mut JoinSet<Result<()>>) {

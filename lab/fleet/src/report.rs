@@ -49,8 +49,6 @@ pub struct Report {
     /// The last gap of each such group, for a caller that strikes with faults of its own.
     #[serde(skip)]
     pub silences: Vec<Gap>,
-    /// How many terms and generations the groups began during the phases. `None` if that is not known.
-    pub elections: Option<u64>,
     /// Memory and disk, from start to end.
     pub footprint: Vec<Footprint>,
     /// From the end of a window's grace until an analyst had its numbers.

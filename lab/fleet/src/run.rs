@@ -330,7 +330,6 @@ fn report(
             .unhealed
             .or(dead.first().map(|group| format!("group {group} stopped giving receipts"))),
         silences,
-        elections: played.elections,
         footprint: played.footprint,
         release_delay_ms: meter.release_delay.spread(),
         bytes_per_checkin: world.check_ins.bytes() as f64 / total.offered.max(1) as f64,

@@ -264,7 +264,14 @@ impl Survey {
         })
         .await?;
         self.finish_adding(group)?;
-        Editing::when_free(&self.deployment).await?.remove_group(group)
+        let mut editing = Editing::when_free(&self.deployment).await?;
+        // A new group takes its secrets from another's folders.
+        ensure!(
+            editing.topology.shards() != [group].into(),
+            "the ledger no longer has group {group}, but this folder needs it until there is another; run `tally group add`, \
+             and then this command again"
+        );
+        editing.remove_group(group)
     }
 
     async fn require_finished(&mut self, group: GroupId) -> Result<()> {

@@ -23,7 +23,7 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The part of a replica's status that is passed on.
 #[derive(Deserialize)]
 struct Status {
-    /// A node has none.
+    /// Only the ledger's have one.
     replica: Option<Voter>,
     log_size: Option<u64>,
     witnessed_time: Option<u64>,
