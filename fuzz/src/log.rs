@@ -3,12 +3,10 @@
 use std::{fs, path::Path, sync::LazyLock};
 
 use bytes::Bytes;
-use keeper::EntryStore;
 use log_copy::{TilePath, decode_bundle, encode_bundle};
 use protocol::encode;
 use tlog::*;
 use witness::Judge;
-use witness_client::{AddEntries, Ballot, LogKey, Proposal};
 
 use crate::{
     numbered,
@@ -128,62 +126,4 @@ pub fn witness_seeds() -> Vec<Vec<u8>> {
         [(3, 8), (6, 8), (8, 9)].map(request).join("\0").into_bytes()
     };
     TREES.iter().map(requests).collect()
-}
-
-/// Requests to keep entries, each with the number of one to read back, to a witness that has cosigned six of the first
-/// history and holds them. It keeps those six whatever the log signs, and what it says that it holds is in its file,
-/// or else in its draft if the proposal is not whole.
-pub fn entries(input: &[u8]) -> bool {
-    let cosigned: Vec<_> = (0..6).map(|n| entry(0, n)).collect();
-    ["entries", "entries.draft", "ballot"].iter().for_each(|file| fs::write(file, []).unwrap());
-    let open = || EntryStore::open(Path::new("."), &LOG.vkey()).unwrap();
-    let (mut copy, mut taken) = (open(), false);
-    copy.add(add_entries((0, 0, 6)).prove().unwrap(), &head(&TREES[0], 0)).unwrap();
-    for (mut request, from) in script::<(AddEntries, usize)>(input) {
-        let Proposal { size, root, ballot, .. } = request.proposal;
-        request.proposal = log_key().propose(size, root, ballot);
-        let is_whole = request.proposal.is_whole();
-        let Ok(proven) = request.prove() else { break };
-        taken = true;
-        let (held, kept) = (copy.add(proven, &head(&TREES[0], 6)).unwrap(), open());
-        assert!(kept.page(0).unwrap().starts_with(&cosigned));
-        assert_eq!(kept.page(from).unwrap(), copy.page(from).unwrap());
-        let is_in = |kept: EntryStore| {
-            let all = (0..).map_while(|n| kept.page(n).unwrap().first().map(|entry| Hash::leaf(entry)));
-            held.is_none_or(|held| all.collect::<Tree>().root(held.size) == Some(held.root))
-        };
-        let draft = || {
-            fs::create_dir_all("draft").unwrap();
-            fs::copy("entries.draft", "draft/entries").unwrap();
-            EntryStore::open(Path::new("draft"), &LOG.vkey()).unwrap()
-        };
-        assert!(is_in(kept) || !is_whole && is_in(draft()));
-    }
-    taken
-}
-
-fn log_key() -> LogKey {
-    LogKey::new(&[9; 32].into())
-}
-
-fn add_entries((history, from, size): (usize, u64, u64)) -> AddEntries {
-    let (tree, entries): (_, Vec<_>) = (&TREES[history], (from..size).map(|n| entry(history, n)).collect());
-    let root = head(tree, size).root;
-    AddEntries::new(log_key().propose(size, root, Ballot { number: size, size, root }), tree, &entries)
-        .unwrap()
-}
-
-pub fn entry_seeds() -> Vec<Vec<u8>> {
-    let request = |request: (usize, u64, u64)| (add_entries(request), request.1 as usize);
-    let scripts = [[(0, 5, 8), (1, 4, 7)], [(1, 6, 8), (0, 6, 9)], [(0, 8, 9), (0, 6, 6)]];
-    // These differ only after the cosigned entries, so they reach a draft.
-    let other: Vec<_> = (0..9).map(|n| entry(usize::from(n >= 6), n)).collect();
-    let tree: Tree = other.iter().map(|entry| Hash::leaf(entry)).collect();
-    let ballot = Ballot { number: 9, size: 9, root: head(&tree, 9).root };
-    let page = |from: usize, size: u64| {
-        let proposal = log_key().propose(size, head(&tree, size).root, ballot);
-        (AddEntries::new(proposal, &tree, &other[from..size as usize]).unwrap(), from)
-    };
-    let replacement = write_script(&[request((0, 6, 8)), page(6, 8), page(8, 9)]);
-    scripts.map(|requests| write_script(&requests.map(request))).into_iter().chain([replacement]).collect()
 }

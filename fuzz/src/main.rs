@@ -44,7 +44,6 @@ const TARGETS: &[Target] = &[
     ("notes", log::note_seeds, log::notes),
     ("proofs", log::proof_seeds, log::proofs),
     ("witness", log::witness_seeds, log::witness),
-    ("witness-entries", log::entry_seeds, log::entries),
     ("quotes", hardware::quote_seeds, hardware::quotes),
     ("ra-tls", hardware::certificate_seeds, hardware::certificates),
     ("chip", hardware::chip_seeds, hardware::chip),

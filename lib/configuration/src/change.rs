@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use protocol::{Catalog, Day, Hash, IssuerKey, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Issuer, v0_1::FrontImport};
+use crate::{Configuration, Issuer};
 
 /// Each is logged, so this bounds what a broken issuer can add to the log.
 const MAX_REPLACED_SETTINGS: usize = 1024;
@@ -20,8 +20,6 @@ pub enum Change {
     RetireJobs(BTreeSet<Hash>),
     /// The issuer says what it runs with.
     Issuer(IssuerReport),
-    /// A front brings the settings of its 0.1 file, once.
-    ImportFront(Box<FrontImport>),
 }
 
 /// The issuer's secrets, by their hashes, and its public keys.
@@ -63,7 +61,6 @@ impl Change {
             }
             Self::RetireJobs(_) => return Err(Refusal::NoJob),
             Self::Issuer(report) => report.apply(&mut next, catalog)?,
-            Self::ImportFront(import) => import.apply(&mut next.document),
         }
         Ok(next)
     }

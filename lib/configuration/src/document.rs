@@ -15,7 +15,7 @@ use crate::Triple;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Document {
-    /// The groups of aggregators that are running, drained or not.
+    /// The shards, drained or not.
     pub groups: BTreeMap<GroupId, Group>,
     /// The nodes. A triple has the number of its group in the topology, as does the shard that was added with it.
     pub triples: BTreeMap<GroupId, Triple>,
@@ -39,23 +39,23 @@ pub struct Document {
     pub issuer: Option<Issuer>,
     /// The API tokens that `tally token create` has made, by their hashes.
     pub tokens: BTreeMap<Hash, Grant>,
-    /// Whom else the fronts heed. A deployment that began with release 0.1 has none until its operator writes this.
+    /// Whom else the fronts heed.
     pub fronts: Option<Access>,
-    /// What each front brought from its 0.1 file, by that file's `node`. For that front, it stands in place of `fronts`.
+    /// What each front brought from its file of release 0.1. Only versions from [before the bridge](Self::require_bridged) have any.
     pub imported: BTreeMap<String, Access>,
-    /// The columns that jobs may use: the text of `public/schema.toml`. It is empty until a 0.1 front has brought it.
+    /// The columns that jobs may use: the text of `public/schema.toml`.
     pub schema: String,
 }
 
-/// A group of aggregators, or without any [a shard](Document::is_shard).
+/// A shard. It has no machines of its own, so any node takes its uploads.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
     /// Its share of uploads.
     pub weight: Weight,
-    /// Where its replicas listen to fronts and the ledger.
+    /// Empty, except for a Raft group in a version from [before the bridge](Document::require_bridged).
     pub hosts: Vec<String>,
-    /// Where they listen to other groups.
+    /// The same.
     pub partials: Vec<String>,
 }
 
@@ -188,12 +188,5 @@ impl TokenGrant {
     /// Gives `role` to whoever holds `token`.
     pub fn new(role: Role, token: &str) -> Self {
         Self { role, sha256: Hash::of(token.as_bytes()) }
-    }
-}
-
-impl Document {
-    /// Whom a front heeds. Only one that has a file from release 0.1 has a `node`.
-    pub fn access(&self, node: Option<&str>) -> Option<&Access> {
-        node.and_then(|node| self.imported.get(node)).or(self.fronts.as_ref())
     }
 }

@@ -41,7 +41,7 @@ struct Sealed {
 #[derive(Clone, Default)]
 pub struct History {
     current: Configuration,
-    /// Set while the last version that named the current one could not be opened.
+    /// Set while the last version that named the current one could not be opened, or needs the bridge.
     unreadable: Option<Unreadable>,
     /// Every version that has taken effect.
     versions: HashSet<Hash>,
@@ -99,7 +99,10 @@ impl History {
             }
             Entry::Config(version) if version.previous == Some(self.current.version) => {
                 (self.current.document, self.unreadable) = match self.open(key, version) {
-                    Ok(document) => (document, None),
+                    Ok(document) => {
+ let unbridged = document.require_bridged().err();
+ (document, unbridged.map(Unreadable::from))
+}
                     Err(why @ Unreadable::Newer(_)) => (Document::default(), Some(why)),
                     Err(why) => return self.unreadable = Some(why),
                 };
@@ -121,7 +124,7 @@ impl History {
         &self.current
     }
 
-    /// Fails if the log has a later version than this process can open.
+    /// Fails if the log has a later version than this process can open, or the current one needs the bridge.
     pub fn require_readable(&self) -> Result<(), Unreadable> {
         self.unreadable.clone().map_or(Ok(()), Err)
     }

@@ -6,11 +6,11 @@
 //! What is drained, retired or revoked is no part of the document, so that no edit can undo it. Each of those is a public
 //! entry of its own, logged in the same commit as the version that calls for it.
 
+mod bridge;
 mod change;
 mod document;
 mod history;
 mod nodes;
-pub mod v0_1;
 
 use std::collections::BTreeSet;
 
@@ -18,6 +18,7 @@ use protocol::{GroupId, Hash, Weight, Withdrawal};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use crate::{
+    bridge::{BRIDGE, NeedsBridge},
     change::{Change, IssuerReport, Refusal},
     document::{Access, Document, Gateway, Grant, Group, Issuer, OidcConfig, Role, TokenGrant},
     history::{History, Key},
@@ -67,6 +68,9 @@ pub enum Unreadable {
          made with, from any copy of a ledger machine's folder, and restart it"
     )]
     WrongKey,
+    /// Only an earlier release can run it.
+    #[error(transparent)]
+    Older(#[from] NeedsBridge),
     /// It is not what it should be.
     #[error("the configuration is malformed: {0}")]
     Malformed(String),

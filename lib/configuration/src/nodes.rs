@@ -28,14 +28,14 @@ pub struct Node {
 }
 
 impl Document {
-    /// Whether `group` has no machines of its own, so that any node takes its uploads.
+    /// Whether `group` is one of the shards, and not one that was removed.
     pub fn is_shard(&self, group: GroupId) -> bool {
-        self.groups.get(&group).is_some_and(|group| group.hosts.is_empty())
+        self.groups.contains_key(&group)
     }
 
     /// Every group that [is a shard](Self::is_shard).
     pub fn shards(&self) -> impl Iterator<Item = GroupId> {
-        self.groups.keys().copied().filter(|group| self.is_shard(*group))
+        self.groups.keys().copied()
     }
 
     /// The build that is to hold the keys of `shard` for `day`. `None` until an endorsed build has been offered, or there has been an
@@ -74,17 +74,11 @@ impl Document {
 
     /// Where the uploads of `group` can be sent, and its keys asked for.
     pub fn hosts_of(&self, group: GroupId) -> Vec<String> {
-        if self.is_shard(group) {
-            return self.nodes().map(|(_, node)| node.host.clone()).collect();
-        }
-        self.groups.get(&group).map(|group| group.hosts.clone()).unwrap_or_default()
+        self.nodes().filter(|_| self.is_shard(group)).map(|(_, node)| node.host.clone()).collect()
     }
 
     /// Where its partial aggregates can be asked for.
     pub fn partials_of(&self, group: GroupId) -> Vec<String> {
-        if self.is_shard(group) {
-            return self.nodes().map(|(_, node)| node.partials.clone()).collect();
-        }
-        self.groups.get(&group).map(|group| group.partials.clone()).unwrap_or_default()
+        self.nodes().filter(|_| self.is_shard(group)).map(|(_, node)| node.partials.clone()).collect()
     }
 }

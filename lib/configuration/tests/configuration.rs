@@ -3,7 +3,6 @@
 use configuration::{
     Access, Change, Configuration, Document, FORMAT, Grant, History, Issuer, IssuerReport, Key, Refusal,
     Role, Swap, TokenGrant, Unreadable, from_wire, to_wire,
-    v0_1::{FrontImport, Powers},
 };
 use protocol::{
     Catalog, ConfigEntry, Day, Entry, Hash, IssuerKey, MAX_ENTRY_BYTES, RunLength, Trust, encode,
@@ -159,56 +158,18 @@ fn a_broken_issuer_adds_only_so_much_to_the_log() {
 }
 
 #[test]
-fn a_front_brings_its_old_settings_once_for_itself_and_never_after_the_operator_has_written_any() {
-    let access =
-        |token| Access { grants: vec![TokenGrant::new(Role::Publisher, token)], ..Access::default() };
-    let import = |config: &Configuration, node: &str, token| {
-        let import = FrontImport {
-            node: node.into(),
-            key: Hash::default(),
-            access: access(token),
-            schema: token.into(),
-        };
-        Change::ImportFront(import.into()).applied_to(config, &catalog()).unwrap()
+fn a_log_is_refused_for_just_as_long_as_it_has_a_raft_group_or_the_settings_of_release_0_1() {
+    let (mut log, id) = (Log::new(), protocol::GroupId(4));
+    let raft = configuration::Group { hosts: vec!["replica:1".into()], ..Default::default() };
+    let mut change = |edit: &dyn Fn(&mut Document)| {
+        assert!(log.swap(&log.edit(0, |config| edit(&mut config.document))));
+        log.history.require_readable().map_err(|why| why.to_string())
     };
-    let mut config = import(&Configuration::default(), "a", "first");
-    assert_eq!(import(&config, "a", "second"), config);
-    let Document { schema, imported, .. } = import(&config, "b", "second").document;
-    assert_eq!((&*schema, &imported["a"], &imported["b"]), ("first", &access("first"), &access("second")));
-    assert_eq!(config.document.access(Some("b")), None);
-    config.document.fronts = Some(Access::default());
-    assert_eq!(import(&config, "b", "second"), config);
-}
-
-/// The key and the revocations are those of a real 0.1 front. It lost a role and an endorser, and raised its quorum.
-#[test]
-fn what_release_0_1_revoked_is_not_imported_unless_the_file_gave_it_again_on_purpose() {
-    let key = "a5c439cd54f09fb894e2177f6a424a01a416fa93ce3a87d645211b006ba175e4".parse().unwrap();
-    let revoked = [
-        "6761696e6564c0989c8f40ba5a8345b4d8e936eaf38dcf778bddd7b000000000",
-        "6761696e6564c0989c8f40ba85cd747a3b34974efd25ae304bf7341200000000",
-        "04235ba4650a96e97da04d57d118c39f00000000000000000000000000000000",
-        "5a8345b4d8e936eaf38dcf778bddd7b000000000000000000000000000000000",
-        "63a5a7b3a026eecaa9be3f08e38df698fa3778c5e304efda0000000000000003",
-        "6ec47cb9fc957e18d34b924de27b11cb00000000000000000000000000000000",
-    ];
-    let revoked = revoked.map(|id| id.parse().unwrap()).into();
-    let file = serde_json::json!({
-        "endorsers": { "quorum": 2, "keys": {
-            "trial-1": "ea388bb2c8f6dbedf24b852150f2a88b14ca94a610921a58dd7dfa6f8fe7ff2f",
-            "trial-2": "0e437afab09466a4732d6fd2337a3d89ad4270dbc599edbed21c237c512f7bf9",
-        } },
-        "oidc": {
-            "issuer": "https://127.77.13.5:1", "client_id": "console", "api_audience": "api", "scope": "openid",
-            "name_claim": "email", "groups_claim": "groups", "roles": { "analysts": "engineer", "dashboards": "reader" },
-        },
-    });
-    let file: Access = serde_json::from_value(file).unwrap();
-    let at = |revision| Powers { revision, key, ..Powers::default() }.access(file.clone(), &revoked);
-    let Access { endorsers, oidc, .. } = at(0);
-    assert!(endorsers.quorum == 3 && endorsers.keys.keys().eq(["trial-2"]), "{endorsers:?}");
-    assert!(oidc.unwrap().roles.keys().eq(["analysts"]));
-    assert_eq!(at(1), file);
+    let refusal = change(&|it| _ = it.groups.insert(id, raft.clone())).unwrap_err();
+    assert!(refusal.starts_with("group 4 in") && refusal.contains(configuration::BRIDGE), "{refusal}");
+    change(&|it| _ = it.imported.insert("front-1".into(), Access::default())).unwrap_err();
+    assert!(change(&|it| it.groups.clear()).unwrap_err().contains("settings of release 0.1"));
+    assert_eq!(change(&|it| it.imported.clear()), Ok(()));
 }
 
 #[test]
@@ -217,9 +178,8 @@ fn a_shard_is_served_by_every_node_that_is_not_lost() {
     use protocol::GroupId;
     let node =
         |id| (id, Node { machine: format!("m{id}"), host: format!("h{id}"), partials: format!("p{id}") });
-    let own = Group { hosts: vec!["a".into()], partials: vec!["b".into()], ..Group::default() };
     let document = Document {
-        groups: [(GroupId(0), own), (GroupId(1), Group::default())].into(),
+        groups: [(GroupId(1), Group::default())].into(),
         triples: [(1, [1, 2, 3]), (2, [4, 5, 6])]
             .map(|(at, ids)| (GroupId(at), Triple { nodes: ids.map(node).into() }))
             .into(),
@@ -228,7 +188,6 @@ fn a_shard_is_served_by_every_node_that_is_not_lost() {
     };
     assert_eq!(from_wire(&to_wire(&document)), Ok(document.clone()));
     assert_eq!(Vec::from_iter(document.shards()), [GroupId(1)]);
-    assert_eq!(document.hosts_of(GroupId(0)), ["a"]);
     assert_eq!(document.hosts_of(GroupId(1)), ["h1", "h3", "h4", "h5", "h6"]);
     assert_eq!(document.partials_of(GroupId(1)), ["p1", "p3", "p4", "p5", "p6"]);
     assert_eq!(document.hosts_of(GroupId(2)), [""; 0]);

@@ -1,6 +1,6 @@
 //! Reading and changing the deployment's configuration.
 
-use configuration::{Change, Configuration, Swap, from_wire, to_wire, v0_1::DirectoryCopy};
+use configuration::{Change, Configuration, Swap, Unreadable, from_wire, to_wire};
 use http::Method;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
@@ -23,6 +23,13 @@ pub struct Reading {
 }
 
 impl Reading {
+    /// The ledger may run an earlier release, which serves what this one must not act on.
+    fn decode(answer: &[u8]) -> Result<Self, LedgerError> {
+        let reading: Self = from_wire(answer)?;
+        reading.configuration.document.require_bridged().map_err(Unreadable::from)?;
+        Ok(reading)
+    }
+
     /// Fails if the configuration may be an old one.
     pub fn require_confirmed(&self) -> Result<(), Problem> {
         self.doubt.as_ref().map_or(Ok(()), |why| Err(Problem::unavailable("unchecked", why)))
@@ -32,7 +39,7 @@ impl Reading {
 impl Ledger {
     /// The configuration, confirmed or not.
     pub async fn reading(&self) -> Result<Reading, LedgerError> {
-        Ok(from_wire(&self.confirmed(Method::GET, "/v1/config", Vec::new()).await?)?)
+        Reading::decode(&self.confirmed(Method::GET, "/v1/config", Vec::new()).await?)
     }
 
     /// The current configuration.
@@ -49,7 +56,9 @@ impl Ledger {
 
     /// Some replica's copy, with no wait for the keepers. It may be old. Only the operator may ask.
     pub async fn held_configuration(&self) -> Result<Configuration, LedgerError> {
-        Ok(from_wire(&self.confirmed(Method::GET, "/v1/config/held", Vec::new()).await?)?)
+        let held: Configuration = from_wire(&self.confirmed(Method::GET, "/v1/config/held", Vec::new()).await?)?;
+        held.document.require_bridged().map_err(Unreadable::from)?;
+        Ok(held)
     }
 
     /// Returns true once `swap` is witnessed. False, and nothing has changed, if another version came first. After an
@@ -71,19 +80,23 @@ impl Ledger {
         }
     }
 
-    /// Gives the import a front's copy of release 0.1's settings. A replica forgets it when it restarts.
-    pub async fn give_back(&self, copy: &DirectoryCopy) -> Result<(), LedgerError> {
-        self.post("/v1/directory/copies", protocol::encode(copy)).await.map(drop)
-    }
-
-    /// Has an import that waits for such copies take these, and go on without any more. Only the operator may.
-    pub async fn give_last_copies(&self, copies: &[DirectoryCopy]) -> Result<(), LedgerError> {
-        self.post("/v1/directory/lost", protocol::encode(&copies)).await.map(drop)
-    }
-
     /// Asks for a named change. A retirement is witnessed when this returns. The others are only committed, since those
     /// who ask for them must be able to start while the witnesses do not cosign.
     pub async fn change(&self, change: &Change) -> Result<Reading, LedgerError> {
-        Ok(from_wire(&self.confirmed(Method::POST, "/v1/config/changes", to_wire(change)).await?)?)
+        Reading::decode(&self.confirmed(Method::POST, "/v1/config/changes", to_wire(change)).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_raft_group_from_an_earlier_ledger_is_not_taken_for_a_shard() {
+        let mut reading = Reading::default();
+        reading.configuration.document.groups.entry(protocol::GroupId(0)).or_default();
+        Reading::decode(&to_wire(&reading)).unwrap();
+        reading.configuration.document.groups.values_mut().for_each(|it| it.hosts.push("replica:1".into()));
+        assert!(matches!(Reading::decode(&to_wire(&reading)), Err(LedgerError::Unreadable(Unreadable::Older(_)))));
     }
 }

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `GET /v1/follow/{size}/{time}` | A [`LogUpdate`], as soon as there is a witnessed checkpoint with more entries or a later time, or else after [`FOLLOW_WAIT`]. It may hold only the first of the new entries |
 //! | `POST /v1/entries` | The body is a list of encoded entries, appended in order unless already logged. Answers once a witnessed checkpoint holds them all |
-//! | `POST /v1/entries/{group}/{read}` | The same for a group, but only if none of its watermarks comes after the first `read` entries |
+//! | `POST /v1/entries/{group}/{read}` | The same for a shard's closes and releases, but only if nothing after the first `read` entries has outdated them |
 //! | `POST /v1/segments` | The body is a node's [`Record`](segment::Record), which is logged with others if it has an effect. Answers once that is witnessed |
 //! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs' entries |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
@@ -25,8 +25,6 @@
 //! | `POST /v1/revocations` | From the operator: the hashes of tokens that this replica is to shut out at once, and log when it can |
 //! | `PUT /v1/config` | The body is the operator's [`Swap`](configuration::Swap). Answers whether it took effect, once that is witnessed |
 //! | `POST /v1/config/changes` | The body is a named [`Change`](configuration::Change). Answers with a [`Reading`] that has it |
-//! | `POST /v1/directory/copies` | The body is a front's [copy](configuration::v0_1::DirectoryCopy) of release 0.1's settings, for the import |
-//! | `POST /v1/directory/lost` | From the operator: a list of those, with which the import is to go on |
 //! | `GET /v1/floor/{group}` | How far this replica's probes of that group have got; see the crate `probe` |
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 
@@ -185,7 +183,7 @@ impl Ledger {
         self.post_entries("/v1/entries", entries).await
     }
 
-    /// The same, unless a watermark of `group` has been logged after the first `read` entries.
+    /// The same, unless what has been logged after the first `read` entries outdates these for the shard `group`.
     pub async fn append_fenced(
         &self,
         entries: &[Entry],

@@ -114,14 +114,18 @@ impl DataFolder {
 
     /// What was last [`store`](Self::store)d as `name`, or `None` if the file is missing or corrupt.
     pub fn load(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        let path = self.path.join(name);
-        let Some(file) = read_if_present(&path)? else { return Ok(None) };
-        match file.split_at_checked(checksum_line(&[]).len()) {
-            Some((line, bytes)) if line == checksum_line(bytes).as_bytes() => Ok(Some(bytes.to_vec())),
-            _ => {
-                tracing::warn!("{} is corrupt, and counts as missing", path.display());
-                Ok(None)
-            }
+        load_checked(&self.path.join(name))
+    }
+}
+
+/// As [`DataFolder::load`], for a reader who has not claimed the folder.
+pub fn load_checked(path: &Path) -> Result<Option<Vec<u8>>> {
+    let Some(file) = read_if_present(path)? else { return Ok(None) };
+    match file.split_at_checked(checksum_line(&[]).len()) {
+        Some((line, bytes)) if line == checksum_line(bytes).as_bytes() => Ok(Some(bytes.to_vec())),
+        _ => {
+            tracing::warn!("{} is corrupt, and counts as missing", path.display());
+            Ok(None)
         }
     }
 }

@@ -19,7 +19,7 @@ pub use addresses::read_addresses;
 pub use authorities::{read_authorities, system_authorities, tls_client, tls_client_of};
 pub use clock::{Clock, real_ms};
 pub use folder::{
-    DataFolder, create_folder, read_if_present, remove_unfinished, rename_file, replace_file,
+    DataFolder, create_folder, load_checked, read_if_present, remove_unfinished, rename_file, replace_file,
     replace_public_file,
 };
 pub use logging::init_logging;

@@ -130,11 +130,6 @@ impl Server {
         self.memory().keeper.status()
     }
 
-    /// Whether it holds any vote in that register, synced or not.
-    pub fn has_voted(&self, name: Name) -> bool {
-        self.memory().keeper.stored().state(name).vote.is_some()
-    }
-
     /// Why answers are waiting for the disk, while they are.
     pub fn disk_problem(&self) -> watch::Receiver<Option<String>> {
         self.0.disk_problem.subscribe()

@@ -1,4 +1,4 @@
-//! Where a witness or a keeper is called.
+//! Where a witness is called.
 
 use std::time::{Duration, Instant};
 
@@ -32,10 +32,6 @@ impl Endpoint {
             prefix: prefix.trim_end_matches('/').to_owned(),
             round_trip: watch::Sender::default(),
         }
-    }
-
-    pub fn with_response_limit(self, bytes: usize) -> Self {
-        Self { client: self.client.with_response_limit(bytes), ..self }
     }
 
     /// A far server is given three round trips, which allows for a new connection.

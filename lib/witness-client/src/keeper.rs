@@ -1,17 +1,11 @@
-//! Calling a keeper. What it shows is checked against the signature of whoever left it there.
+//! Where the keepers are, and how much they keep.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tlog::{Policy, VerifierKey};
-use transport::{Bytes, Client, Method, PlainText, StatusCode};
-
-use crate::{
-    AcceptorState, AddEntries, Error, Held, MAX_PAGE_BYTES, Proposal, Watermark, WatermarkWriter, bad_answer,
-    endpoint::Endpoint,
-    watermarks::{Answer, Challenge, Holding},
-};
+use transport::{Client, PlainText};
 
 /// Bounds what the issuer can make a keeper keep: three times what 40 million accounts need, with their tags.
 pub const MAX_ISSUER_BYTES: u64 = 8 << 30;
@@ -26,14 +20,6 @@ pub struct Seat {
     pub key: VerifierKey,
     /// `host:port`, or `host:port/prefix`.
     pub address: String,
-}
-
-/// One keeper of one log. Clones share their connections.
-#[derive(Clone)]
-pub struct Keeper {
-    endpoint: Endpoint,
-    key: VerifierKey,
-    log: VerifierKey,
 }
 
 impl Seat {
@@ -62,78 +48,5 @@ impl Seat {
             Ok(Self { key: key.clone(), address: address.clone() })
         };
         policy.witnesses.iter().map(seat).collect()
-    }
-}
-
-impl Keeper {
-    /// The keeper in `seat`.
-    pub fn new(client: Client, seat: &Seat, log: VerifierKey) -> Self {
-        Self { endpoint: Endpoint::new(client, &seat.address), key: seat.key.clone(), log }
-    }
-
-    /// The keeper's key.
-    pub fn key(&self) -> &VerifierKey {
-        &self.key
-    }
-
-    /// Asks the keeper to keep entries. `None` if it will not: it holds others, is full, or lacks the route.
-    pub async fn add_entries(&self, request: &AddEntries) -> Result<Option<Held>, Error> {
-        let body = postcard::to_stdvec(request).expect("bytes and numbers always encode");
-        let response = self.endpoint.call(Method::POST, "add-entries", body.into()).await?;
-        if response.status == StatusCode::NOT_FOUND {
-            return Ok(None);
-        }
-        postcard::from_bytes(&response.ok()?.body).map_err(bad_answer)
-    }
-
-    /// Asks the keeper to heed no lower ballot than that of `request`. It has promised so if the answer names no higher one.
-    pub async fn promise(&self, request: &Proposal) -> Result<AcceptorState, Error> {
-        let body = postcard::to_stdvec(request).expect("bytes and numbers always encode");
-        let answer = self.endpoint.call(Method::POST, "promise", body.into()).await?.ok()?;
-        let standing: AcceptorState = postcard::from_bytes(&answer.body).map_err(bad_answer)?;
-        match standing.is_by(&self.log) {
-            true => Ok(standing),
-            false => Err(bad_answer("the log did not sign what it shows")),
-        }
-    }
-
-    /// The first of the entries that the keeper keeps, from number `from` on. The caller must check them.
-    pub async fn entries(&self, from: u64) -> Result<Vec<Bytes>, Error> {
-        let endpoint = self.endpoint.clone().with_response_limit(MAX_PAGE_BYTES);
-        let response = endpoint.call(Method::GET, &format!("entries/{from}"), Bytes::new()).await?;
-        postcard::from_bytes(&response.ok()?.body).map_err(bad_answer)
-    }
-
-    /// Asks the keeper to keep `watermark`. It does so if it holds a lower one of the same generation, or exactly `replaces`.
-    /// Returns what it then holds, which is on its disk. One that holds nothing refuses with 409, unless `replaces` is `None`.
-    pub async fn write_watermark(
-        &self,
-        writer: &WatermarkWriter,
-        watermark: Watermark,
-        replaces: Option<Watermark>,
-    ) -> Result<Holding, Error> {
-        self.write_watermark_after(None, writer, watermark, replaces).await
-    }
-
-    /// The same, by a replica that has caught up with its group since it saw the keeper's `challenge`.
-    pub async fn write_watermark_after(
-        &self,
-        challenge: Option<Challenge>,
-        writer: &WatermarkWriter,
-        watermark: Watermark,
-        replaces: Option<Watermark>,
-    ) -> Result<Holding, Error> {
-        let request = writer.request(watermark, replaces).repeating(challenge);
-        let body = postcard::to_stdvec(&request).expect("bytes and numbers always encode");
-        let response = self.endpoint.call(Method::POST, "watermark", body.into()).await?.ok()?;
-        let (answer, rest): (Answer, _) = postcard::take_from_bytes(&response.body).map_err(bad_answer)?;
-        let watermark = answer.verify(&self.key, &request).map_err(bad_answer)?;
-        let (contact, challenge) = postcard::from_bytes(rest).ok().unzip();
-        Ok(Holding { watermark, contact: contact.unwrap_or_default(), challenge })
-    }
-
-    /// Whether a server answers at its address.
-    pub async fn is_there(&self) -> bool {
-        self.endpoint.is_there().await
     }
 }

@@ -1,28 +1,24 @@
-//! The clients of a [`Witness`], which cosigns the log's checkpoints, and of a [`Keeper`], which remembers what the log,
-//! the groups and the issuer leave with it. Their servers share the messages here, and `witness` and `keeper` list the routes.
+//! The client of a [`Witness`], which cosigns the log's checkpoints, and what witnesses, keepers and their callers share.
+//! The crates `witness` and `keeper` list the routes, and `register` has the client of a keeper's registers.
 
 mod endpoint;
-mod entries;
 mod keeper;
 mod log_key;
 mod pace;
 mod report;
 mod setup;
 mod stock;
-pub mod watermarks;
 mod witness;
 
-pub use entries::{AcceptorState, AddEntries, Held, MAX_PAGE_BYTES, PAGE_ENTRIES, Proven, is_entry_length};
-pub use keeper::{Keeper, MAX_ISSUER_BYTES, MAX_ISSUER_FILES, Seat};
-pub use log_key::{Ballot, LogKey, Proposal, is_from_the_issuer, is_from_the_log};
+pub use keeper::{MAX_ISSUER_BYTES, MAX_ISSUER_FILES, Seat};
+pub use log_key::{LogKey, is_from_the_issuer, is_from_the_log};
 pub use report::Report;
-pub use setup::{DiskProblems, Joining, KeeperSetup, MountKeeper};
+pub use setup::{DiskProblems, KeeperSetup, MountKeeper};
 pub use stock::StockWitness;
 use transport::{CallError, Problem};
-pub use watermarks::{Watermark, WatermarkKey, WatermarkWriter};
 pub use witness::{Cosignature, Heard, Status, Witness};
 
-/// Why a witness or a keeper gave no usable answer. One of them may lie, so none of these is proof of anything.
+/// Why a witness gave no usable answer. It may lie, so none of these is proof of anything.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// No answer came. Try again.

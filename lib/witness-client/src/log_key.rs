@@ -3,38 +3,11 @@
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use platform::Seed;
-use serde::{Deserialize, Serialize};
-use tlog::{Checkpoint, Ed25519, Hash, SignatureCheck, VerifierKey};
+use tlog::{Ed25519, SignatureCheck, VerifierKey};
 use transport::{BearerToken, HeaderMap, PlainText};
 
 /// The log's secret key, for its dealings with witnesses and keepers.
 pub struct LogKey(Ed25519KeyPair);
-
-/// One attempt to have a checkpoint signed, as in Paxos. Ballots are ordered by their fields in turn. Each names its tree, so
-/// no two ledgers can use one ballot for different entries, even if they were cloned from one memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ballot {
-    /// Higher than any that the ledger has heard of.
-    pub number: u64,
-    /// How many entries the checkpoint is to have.
-    pub size: u64,
-    /// Their root.
-    pub root: Hash,
-}
-
-/// The log's word that it has committed some entries, and means to sign a checkpoint of them. It is no checkpoint, and
-/// nobody but a keeper or the log itself has a use for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proposal {
-    /// How many entries. They are the first of the ballot's, and none if it only asks for a promise.
-    pub size: u64,
-    /// Their root.
-    pub root: Hash,
-    /// The attempt that it is part of.
-    pub ballot: Ballot,
-    /// Two halves are encoded with no length.
-    pub signature: [[u8; 32]; 2],
-}
 
 impl LogKey {
     /// From the seed of the key that signs its checkpoints.
@@ -56,48 +29,6 @@ impl LogKey {
         hex::encode(self.0.sign(issuer_token_message(witness, plain_text).as_bytes()))
             .parse()
             .expect("hex is printable")
-    }
-
-    /// Asks for a promise. Its root is no tree's, so it never passes for a whole proposal, even of an empty log.
-    pub fn prepare(&self, ballot: Ballot) -> Proposal {
-        self.propose(0, Hash::default(), ballot)
-    }
-
-    /// Signs a [`Proposal`] with these fields.
-    pub fn propose(&self, size: u64, root: Hash, ballot: Ballot) -> Proposal {
-        let mut proposal = Proposal { size, root, ballot, signature: Default::default() };
-        let signature = self.0.sign(proposal.message().as_bytes());
-        proposal.signature.as_flattened_mut().copy_from_slice(signature.as_ref());
-        proposal
-    }
-}
-
-impl Ballot {
-    /// Its tree, in the form that proofs are checked against.
-    pub fn head(&self) -> Checkpoint {
-        Checkpoint { origin: String::new(), size: self.size, root: self.root }
-    }
-}
-
-impl Proposal {
-    /// Whether it covers all of its ballot's entries. The log sends one only after it has won that ballot.
-    pub fn is_whole(&self) -> bool {
-        self.head() == self.ballot.head()
-    }
-
-    /// Whether `log` signed it.
-    pub fn is_by(&self, log: &VerifierKey) -> bool {
-        Ed25519.is_valid(log.public_key(), self.message().as_bytes(), self.signature.as_flattened())
-    }
-
-    /// Its tree, in the form that proofs are checked against.
-    pub fn head(&self) -> Checkpoint {
-        Checkpoint { origin: String::new(), size: self.size, root: self.root }
-    }
-
-    fn message(&self) -> String {
-        let Ballot { number, size, root } = self.ballot;
-        format!("tally/proposal/v2\nsize {}\nroot {}\nballot {number} {size} {root}\n", self.size, self.root)
     }
 }
 

@@ -4,12 +4,12 @@ use std::{
     collections::BTreeMap,
     fmt::Display,
     path::PathBuf,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use axum::Router;
 use platform::Seed;
-use tlog::{Checkpoint, VerifierKey};
+use tlog::VerifierKey;
 use tokio::sync::watch;
 use transport::PlainText;
 
@@ -34,29 +34,16 @@ pub struct KeeperSetup {
     pub plain_text: PlainText,
     /// The process has claimed it.
     pub folder: PathBuf,
-    /// What a witness in the same process has last cosigned. The keeper never gives up those entries.
-    pub cosigned: watch::Receiver<Checkpoint>,
     /// The process shows them in its status.
     pub problems: DiskProblems,
-    /// The keeper tells it, and the process's readiness heeds it.
-    pub joining: watch::Sender<Option<Joining>>,
-}
-
-/// A keeper votes on nothing after a start until it has compared its registers with its fellows'.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Joining {
-    /// Its disk is empty, or comes from release 0.1.
-    FirstTime,
-    /// Its disk has caught up before.
-    Again,
+    /// A keeper votes on nothing after a start until it has compared its registers with its fellows'. The process's readiness heeds this.
+    pub is_joining: watch::Sender<bool>,
 }
 
 /// Why the last write to each file failed, if it did. Clones share their contents.
 #[derive(Clone, Default)]
 pub struct DiskProblems {
     failures: watch::Sender<BTreeMap<&'static str, String>>,
-    /// When each write that is under way began.
-    writing: watch::Sender<Vec<Instant>>,
 }
 
 impl DiskProblems {
@@ -72,22 +59,8 @@ impl DiskProblems {
         outcome
     }
 
-    /// Makes a write to `file`, which may block, and notes how it goes.
-    pub fn watch<T, E: Display>(
-        &self,
-        file: &'static str,
-        write: impl FnOnce() -> Result<T, E>,
-    ) -> Result<T, E> {
-        let began = Instant::now();
-        self.writing.send_modify(|all| all.push(began));
-        let outcome = write();
-        self.writing.send_modify(|all| all.retain(|other| *other != began));
-        self.note(file, outcome)
-    }
-
     /// A sentence for each.
     pub fn in_words(&self) -> Vec<String> {
-        let hangs = self.writing.borrow().iter().any(|began| began.elapsed() >= Self::HANGS_AFTER);
-        self.failures.borrow().values().cloned().chain(hangs.then(|| "its disk hangs".to_owned())).collect()
+        self.failures.borrow().values().cloned().collect()
     }
 }

@@ -96,7 +96,7 @@ enum Command {
     Group(group::Command),
     /// Move new uploads to another aggregator build, without stopping
     Upgrade(upgrade::Args),
-    /// Say what is left to do before a release without Raft can be installed, and finish that
+    /// Say whether a deployment still needs the bridge from Raft, and how to cross it
     Migrate(migrate::Args),
     /// Set up a witness of someone else's deployment
     #[command(subcommand)]

@@ -16,44 +16,15 @@ pub struct Args {
     /// Any server of the log's public files, such as a cache or an auditor's copy [default: the first front, or any aggregator that has more]
     #[arg(long)]
     url: Option<String>,
-    /// Have an upgrade from release 0.1 go on without the later groups, API tokens and schema, which no disk has any more
-    #[arg(long, conflicts_with = "url")]
-    settings_lost: bool,
     #[command(flatten)]
     folder: Folder,
 }
 
-pub async fn run(Args { url, settings_lost, folder }: Args) -> Result<()> {
+pub async fn run(Args { url, folder }: Args) -> Result<()> {
     let deployment = folder.open()?;
-    if settings_lost {
-        import_fronts_copies(&deployment, |front, why| {
-            eprintln!("The settings on {front} cannot be fetched, and are not waited for: {why:#}");
-            Ok(())
-        })
-        .await?;
-        say!(
-            "The ledger goes on with the settings that it has. To list the later groups again, run `tally group add`."
-        );
-        say!("Then weigh the groups, apply public/schema.toml, and create the API's tokens again.");
-        return Ok(());
-    }
     let (nodes, operator, policy) =
         (deployment.topology()?.nodes(), Operator::new(&deployment)?, deployment.trust()?.ledger);
     let statuses = operator.statuses(nodes.iter().filter(|node| node.role == Role::Ledger)).await;
-    let mut notes = statuses
-        .iter()
-        .flatten()
-        .flat_map(|it| it.note.as_deref().into_iter().chain(it.stalled.as_deref()).chain(it.waiting_for()));
-    if notes.any(|note| note.contains(ledger::AWAITS_EVERY_FRONT)) {
-        import_fronts_copies(&deployment, |front, why| {
-            Err(why.context(format!(
-                "{front} may have the newest settings: start it on this release, or do without it with --settings-lost"
-            )))
-        })
-        .await?;
-        say!("The ledger has every front's copy of the settings, and goes on with the newest.");
-        return Ok(());
-    }
     let published = statuses.iter().flatten().map(|status| status.log_size.unwrap_or(0)).min().unwrap_or(0);
 
     let aggregators =
@@ -80,25 +51,6 @@ pub async fn run(Args { url, settings_lost, folder }: Args) -> Result<()> {
     );
     say!("It goes on once three witnesses have cosigned no more than that: see `tally status`.");
     Ok(())
-}
-
-/// Takes the fronts' copies of release 0.1's settings to the ledger, which a front may be unable to reach. It stops if `on_missing`
-/// fails for one that gives none.
-async fn import_fronts_copies(
-    deployment: &Deployment,
-    on_missing: impl Fn(&str, anyhow::Error) -> Result<()>,
-) -> Result<()> {
-    let (mut fronts, operator) = (deployment.topology()?.nodes(), Operator::new(deployment)?);
-    fronts.retain(|node| node.role == Role::Front);
-    let answers = join_all(fronts.iter().map(|front| operator.directory_copies(front))).await;
-    let mut copies = Vec::new();
-    for (front, answer) in fronts.iter().zip(answers) {
-        match answer {
-            Ok(theirs) => copies.extend(theirs),
-            Err(why) => on_missing(&front.name, why)?,
-        }
-    }
-    deployment.ledger()?.give_last_copies(&copies).await.context("see `tally status`")
 }
 
 /// The checkpoint at `url` or else at the first front, and its entries from number `from` on.

@@ -35,7 +35,6 @@ pub async fn run(Args { folder, listen, listen_status, certificate, key }: Args)
         fronts_ca: deployment.ca_path(),
         trust: deployment.trust()?,
         clock_plan: None,
-        token: None,
         status_seed: None,
         certificates: vec![Certificate { chain: certificate, key, for_addresses: false }],
     };

@@ -31,6 +31,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     platform::init_logging();
     let (path, aggregator) = (absolute(args.config)?, args.aggregator.map(absolute).transpose()?);
+    deployment::require_bridged(args.role, &path)?;
     let folder = path.with_file_name("");
     env::set_current_dir(&folder).with_context(|| format!("cannot enter {}", folder.display()))?;
     transport::Whereabouts::load(transport::MOVES_FILE.as_ref()).context("cannot use moves.txt")?;

@@ -38,10 +38,6 @@ async fn apply((text, schema): (String, Schema), target: &Target) -> Result<()> 
     deployment.ledger().context("only the operator, who has admin/, can change the schema")?;
     let replace = |config: &mut Configuration| {
         let before = std::mem::replace(&mut config.document.schema, text.clone());
-        ensure!(
-            !before.is_empty(),
-            "no front has brought its schema from release 0.1 yet; see `tally status`"
-        );
         schema.additions_to(&before.parse()?).context("jobs and apps may rely on all that the schema has")
     };
     let (additions, path) = (deployment.configure(replace).await?, deployment.schema_path());

@@ -62,8 +62,10 @@ pub async fn run(args: Args) -> Result<()> {
 /// The one machine to run, or `None` for all of them.
 fn machine_folder(folder: &Folder, name: Option<&str>) -> Result<Option<MachineFolder>> {
     let own = MachineFolder::at(&folder.dir);
+    let own = own.or_else(|| MachineFolder::at(folder.dir.join("machines").join(name?)));
+    own.iter().try_for_each(MachineFolder::require_bridged)?;
     let Some(name) = name else { return Ok(own) };
-    match own.or_else(|| MachineFolder::at(folder.dir.join("machines").join(name))) {
+    match own {
         Some(found) if found.nodes()?.iter().all(|node| node.machine == name) => Ok(Some(found)),
         _ => bail!("{} holds no machine named {name}", folder.dir.display()),
     }

@@ -34,7 +34,6 @@ struct Later(OnceLock<Box<(Process, Later)>>);
 impl Cluster {
     /// With nothing started.
     pub fn new(deployment: Deployment, binaries: Binaries) -> Result<Self> {
-        crate::probes::add_files(&deployment)?;
         let processes = (deployment.topology()?.own_nodes().into_iter())
             .map(|node| Process::new(node.clone(), deployment.machine(&node.machine), binaries.clone()))
             .collect();

@@ -51,7 +51,7 @@ pub struct MachineFolder {
 }
 
 impl Deployment {
-    /// The deployment in `folder`.
+    /// The deployment in `folder`, unless it needs the bridge.
     pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
         let path = absolute(folder)?;
         ensure!(
@@ -59,7 +59,9 @@ impl Deployment {
             "there is no deployment in {} (it has no {TRUST}); give --dir the folder that has public/ in it, or make a new one with `tally init`",
             path.display()
         );
-        Ok(Self { path })
+        let deployment = Self { path };
+        deployment.require_bridged()?;
+        Ok(deployment)
     }
 
     /// Where it is.

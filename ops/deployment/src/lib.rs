@@ -30,6 +30,7 @@
 //! A [`Survey`] changes one that is running: it adds, drains and upgrades groups, and retires builds and models.
 
 mod authority;
+mod bridge;
 mod change;
 mod chips;
 mod cluster;
@@ -47,7 +48,6 @@ mod kernel;
 mod links;
 mod loopback;
 mod lost_releases;
-mod migrate;
 mod moves;
 mod node;
 mod outside_witness;
@@ -65,6 +65,7 @@ mod triples;
 mod update;
 
 pub use self::node::{Core, Node, Role, Service};
+pub use bridge::require_bridged;
 pub use change::Upgrade;
 pub use chips::admit_chip;
 pub use cluster::Cluster;
@@ -74,7 +75,6 @@ pub use gateway::{add_gateway_key, offer_gateway_key, retire_gateway_keys};
 pub use init::{Dial, Link, Options, init};
 pub use kernel::Usage;
 pub use loopback::Loopback;
-pub use migrate::Task;
 pub use moves::{move_machine, require_known_moves, require_unmoved, set_written_off, written_off_but_back};
 pub use outside_witness::{
     join_as_witness, make_witness_key, plain_text_at_witnesses, stock_witnesses, witness_addresses,

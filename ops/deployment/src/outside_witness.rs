@@ -88,7 +88,7 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
     ensure!(
         segments_key.is_some(),
         "{} is missing, and without it this witness would refuse every aggregator. Ask the operator for the whole of \
-         public/. In a deployment that release 0.1 made, `tally role-tokens add` writes that file",
+         public/",
         deployment.path().join(SEGMENTS_KEY).display()
     );
     // Only the party knows that a peer is no keeper.

@@ -4,9 +4,8 @@ use anyhow::Result;
 use ledger::{PROBES_CA_FILE, PROBES_FILE};
 
 use crate::{
-    Deployment, MachineFolder, Role, Service, Topology,
-    files::{SECRET, read, write},
-    folder::CA,
+    MachineFolder, Role, Topology,
+    files::{SECRET, write},
 };
 
 /// The role that phones call.
@@ -24,16 +23,4 @@ pub(crate) fn write_files(
     let files = [(PROBES_FILE, &list[..]), (PROBES_CA_FILE, authority)];
     let files = files.map(|(name, text)| (folder.path().join(name), text));
     files.iter().filter(|(path, _)| !path.exists()).try_for_each(|(path, text)| write(path, SECRET, text))
-}
-
-/// Adds them to the folders that version 0.1 made, as far as those are here.
-pub(crate) fn add_files(deployment: &Deployment) -> Result<()> {
-    let topology = deployment.topology()?;
-    let (nodes, role) = (topology.nodes(), entrance(&topology));
-    let entrances = nodes.iter().filter(|node| node.role == role).map(|node| node.address(Service::Main));
-    let ledgers = nodes.iter().filter(|node| node.role == Role::Ledger);
-    for folder in ledgers.map(|node| deployment.machine(&node.machine)).filter(|it| it.path().exists()) {
-        write_files(&folder, entrances.clone(), &read(&deployment.path().join(CA))?)?;
-    }
-    Ok(())
 }

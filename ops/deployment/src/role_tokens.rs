@@ -45,8 +45,6 @@ pub async fn add_role_tokens(deployment: &Deployment) -> Result<()> {
     }
     let new: RoleToken = deployment.read_token(NEXT_OPERATOR)?;
     deployment.list_server_keys(&editing.topology)?;
-    // The restarts that follow bring it to the keepers, so the move to nodes needs none of its own.
-    deployment.publish_segments_key(&editing)?;
     edit_all(deployment, &editing, |party, tokens| tokens.callers.extend(new.callers_of(party)))
 }
 

@@ -7,7 +7,6 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use configuration::v0_1::{COPIES_PATH, DirectoryCopy};
 use futures_util::future::join_all;
 use platform::ClockReading;
 use protocol::{
@@ -215,11 +214,6 @@ impl Operator {
         }
         entries.truncate(count);
         Ok(entries)
-    }
-
-    /// The copies of release 0.1's settings that the front `node` has on its disk.
-    pub async fn directory_copies(&self, node: &Node) -> Result<Vec<DirectoryCopy>> {
-        Ok(protocol::decode(&self.call(node, Method::GET, COPIES_PATH, COMMAND_TIMEOUT).await?)?)
     }
 
     /// Tells the replica `node` that its fellow on `machine` is gone for good, and not to be waited for.

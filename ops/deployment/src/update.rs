@@ -29,11 +29,12 @@ const ROTATED: [&str; 9] = [
 ];
 
 /// Gives `installed` the role tokens, gateway keys and chip endorsements of `source`, which is the operator's copy of the
-/// same machine's folder, and deletes what a finished migration has deleted there. Returns each file that still differs from that copy, with the names of the settings in which it does.
+/// same machine's folder. Returns each file that still differs from that copy, with the names of the settings in which it does.
 pub fn update_machine(
     installed: &MachineFolder,
     source: &MachineFolder,
 ) -> Result<Vec<(PathBuf, Vec<String>)>> {
+    [installed, source].into_iter().try_for_each(MachineFolder::require_bridged)?;
     let (mut nodes, offered) = (installed.nodes()?, source.nodes()?);
     let stays = |own: &Node| offered.iter().any(|node| node.machine == own.machine && node.role == own.role);
     let keeps_a_role = nodes.iter().any(stays);
@@ -67,7 +68,7 @@ pub fn update_machine(
             })?;
             theirs.insert(GATEWAY_SEEDS.into(), seeds.into());
         }
-        files.push((*role, ours, theirs, path));
+        files.push((ours, theirs, path));
     }
 
     let (serial, own_serial) = (source.tokens_serial()?, installed.tokens_serial()?);
@@ -80,9 +81,8 @@ pub fn update_machine(
         installed.set_tokens_serial(serial)?;
     }
     let mut differences = Vec::new();
-    for (role, mut ours, theirs, path) in files {
+    for (mut ours, theirs, path) in files {
         let before = ours.clone();
-        crate::migrate::follow(role, &mut ours, &theirs);
         ours.extend(ROTATED.iter().filter_map(|&name| Some((name.to_owned(), theirs.get(name)?.clone()))));
         if ours != before {
             write_settings(&path, &ours)?;

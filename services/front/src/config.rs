@@ -2,9 +2,8 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use configuration::{OidcConfig, TokenGrant, v0_1::Powers};
 use platform::Seed;
-use protocol::{Endorsers, GroupId, Hash, Trust};
+use protocol::{GroupId, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
 use transport::{Callers, RoleToken};
@@ -40,26 +39,11 @@ pub struct Config {
     // measured; it costs a front 13 to 14 µs for each such upload. See journal/oblivious-http.md.
     #[serde(default)]
     pub gateway_seeds: Vec<Seed>,
-    /// Version 0.1 wrote this, and it has no effect.
-    #[serde(default, skip_serializing)]
-    pub behind_relay: bool,
-    /// Nor has this.
-    pub relay_tokens: Option<Vec<Hash>>,
     /// Where this front dials the first groups. The configuration says which groups there are.
     pub groups: Vec<Group>,
     /// For a node's address in the configuration, the one that this machine dials in its place.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<String, String>,
-    /// Release 0.1's setting. It and the four below are read only to bring them into the configuration, once.
-    pub schema: Option<String>,
-    /// Release 0.1's.
-    pub grants: Option<Vec<TokenGrant>>,
-    /// Release 0.1's.
-    pub endorsers: Option<Endorsers>,
-    /// Release 0.1's.
-    pub oidc: Option<OidcConfig>,
-    /// Release 0.1's.
-    pub powers: Option<Powers>,
 }
 
 /// A group of aggregators.

@@ -30,7 +30,6 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
 
     let client = Client::holding(config.token.shown_to(Party::Aggregator));
     tokio::spawn(settings.clone().follow(ledger.clone(), mirror.clone()));
-    tokio::spawn(settings.clone().give_back(ledger.clone(), spares.clone()));
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let groups = Groups::follow(config.groups, config.dial, client, settings.clone());
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
@@ -46,7 +45,6 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let served = phones.clone();
     let status = status::router(
         mirror,
-        spares.clone(),
         vitals.clone(),
         phones.gateway.keys(),
         certificates,

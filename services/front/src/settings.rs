@@ -6,18 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use configuration::{
-    Access, Change, Configuration, OidcConfig,
-    v0_1::{FrontImport, Powers},
-};
+use configuration::{Access, Configuration, OidcConfig};
 use ledger_client::{Ledger, LedgerError, Reading};
 use protocol::Endorsers;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::timeout,
 };
 
-use crate::{Config, mirror::Mirror, spares::Spares};
+use crate::{Config, mirror::Mirror};
 
 /// It is read this often, and whenever the log grows: a group's key is logged before it is offered.
 const READ_EVERY: Duration = Duration::from_secs(1);
@@ -25,7 +22,6 @@ const READ_EVERY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Settings {
     held: watch::Sender<Held>,
-    old_file: OldFile,
     /// These include any that are not logged yet.
     pub revoked: transport::Revoked,
 }
@@ -38,22 +34,10 @@ struct Held {
     confirmed: Option<(Instant, Instant)>,
 }
 
-/// What a front's file had in release 0.1.
-#[derive(Default)]
-struct OldFile {
-    powers: Option<Powers>,
-    access: Access,
-    schema: String,
-}
-
 impl Settings {
     /// It knows nothing yet.
     pub fn new(config: &Config) -> Self {
-        let Config { powers, grants, endorsers, oidc, schema, .. } = config.clone();
-        let grants = grants.unwrap_or_default();
-        let access = Access { grants, endorsers: endorsers.unwrap_or_default(), oidc };
-        let old_file = OldFile { powers, access, schema: schema.unwrap_or_default() };
-        Self { old_file, revoked: config.callers.revoked().clone(), ..Self::default() }
+        Self { revoked: config.callers.revoked().clone(), ..Self::default() }
     }
 
     /// Runs for good.
@@ -72,28 +56,10 @@ impl Settings {
         }
     }
 
-    /// Until there is a configuration, gives the ledger what release 0.1 left in `spares` to make one from.
-    pub async fn give_back(self: Arc<Self>, ledger: Ledger, spares: Spares) {
-        while !self.current().exists() {
-            for copy in spares.directory_copies().await.iter().flatten() {
-                ledger.give_back(copy).await.ok();
-            }
-            sleep(READ_EVERY).await;
-        }
-    }
-
     /// Learns of every change that was made before this call. Returns the size and time of the witnessed log, if it has any.
     pub async fn read(&self, ledger: &Ledger) -> Result<Option<(u64, u64)>, LedgerError> {
         let began = Instant::now();
-        let mut reading = ledger.reading().await?;
-        if let Some(import) = self.old_file.import(&reading.configuration).filter(|_| reading.doubt.is_none())
-        {
-            match ledger.change(&Change::ImportFront(import.into())).await {
-                Ok(imported) => reading = imported,
-                // It cannot judge tokens yet, but phones' uploads must still find their groups.
-                Err(why) => reading.doubt = Some(why.to_string()),
-            }
-        }
+        let reading = ledger.reading().await?;
         let (outcome, witnessed) = (reading.require_confirmed(), reading.witnessed);
         self.learn(reading, began);
         Ok(outcome.map(|()| witnessed)?)
@@ -142,7 +108,7 @@ impl Settings {
 
     /// Looks at whom this front heeds, if that is known.
     pub fn access<T>(&self, look: impl FnOnce(&Access) -> T) -> Option<T> {
-        self.current().document.access(self.old_file.powers.as_ref().map(|it| &*it.node)).map(look)
+        self.current().document.fronts.as_ref().map(look)
     }
 
     pub fn endorsers(&self) -> Option<Endorsers> {
@@ -153,36 +119,11 @@ impl Settings {
         self.access(|access| access.oidc.clone())?
     }
 
-    /// For the status. An operator who edits the file, as he did in release 0.1, must hear that this does nothing.
+    /// For the status.
     pub fn problem(&self) -> Option<&'static str> {
-        let in_file = self.old_file.heeded(Some(&*self.current()).filter(|it| it.exists())?);
-        match self.access(|access| in_file == Access::default() || in_file == *access) {
-            Some(true) => None,
-            Some(false) => Some(
-                "it ignores the `grants`, [endorsers] and [oidc] in front.toml, which differ from the \
-                 configuration's; see `tally config show`, and delete them from the file",
-            ),
-            None => Some(
-                "the configuration does not say whom it heeds; give it [fronts], by `tally config apply`",
-            ),
-        }
-    }
-}
-
-impl OldFile {
-    fn heeded(&self, config: &Configuration) -> Access {
-        self.powers.clone().unwrap_or_default().access(self.access.clone(), &config.revoked)
-    }
-
-    /// What `config` still lacks of it.
-    fn import(&self, config: &Configuration) -> Option<FrontImport> {
-        let Powers { node, key, .. } = self.powers.as_ref()?;
-        FrontImport::is_awaited(&config.document, node).then(|| FrontImport {
-            node: node.clone(),
-            key: *key,
-            access: self.heeded(config),
-            schema: self.schema.clone(),
-        })
+        let config = self.current();
+        (config.exists() && config.document.fronts.is_none())
+            .then_some("the configuration does not say whom it heeds; give it [fronts], by `tally config apply`")
     }
 }
 

@@ -10,7 +10,6 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use configuration::v0_1::DirectoryCopy;
 use ledger_client::Visibility;
 use platform::DataFolder;
 use protocol::Hash;
@@ -107,12 +106,6 @@ impl Spares {
             Ok(folder.load(&file_name(name))?.filter(|blob| Hash::of(blob) == name.1))
         });
         Ok(blob.await?.map(Bytes::from))
-    }
-
-    /// The copies of the ledger's directory that release 0.1 left here.
-    pub async fn directory_copies(&self) -> Result<Vec<DirectoryCopy>> {
-        let file = self.on_disk(|folder| folder.load("directory")).await?;
-        Ok(file.map(|bytes| protocol::decode(&bytes)).transpose()?.unwrap_or_default())
     }
 
     /// The blobs that have a file.

@@ -7,14 +7,12 @@ use std::{
 };
 
 use axum::{Json, Router, routing::get};
-use configuration::v0_1::COPIES_PATH;
-use protocol::{PublicKey, encode, service::STATUS_PATH};
+use protocol::{PublicKey, service::STATUS_PATH};
 use serde_json::json;
 use serving::Certificates;
 use tokio::time::{Instant, sleep};
-use transport::Problem;
 
-use crate::{mirror::Mirror, spares::Spares, vitals::Vitals};
+use crate::{mirror::Mirror, vitals::Vitals};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -24,7 +22,6 @@ struct Receipts(VecDeque<(Instant, u64)>);
 
 pub fn router(
     mirror: Mirror,
-    spares: Spares,
     vitals: Arc<Vitals>,
     gateway_keys: Vec<PublicKey>,
     certificates: Arc<Certificates>,
@@ -56,11 +53,7 @@ pub fn router(
             },
         }))
     };
-    let copies = move || async move {
-        let copies = spares.directory_copies().await;
-        copies.map(|it| encode(&it)).map_err(|why| Problem::unavailable("disk", format!("{why:#}")))
-    };
-    Router::new().route(STATUS_PATH, get(report)).route(COPIES_PATH, get(copies))
+    Router::new().route(STATUS_PATH, get(report))
 }
 
 impl Receipts {

@@ -10,15 +10,15 @@ use tokio::{
     time::{sleep, timeout},
 };
 use transport::Problem;
-use witness_client::{DiskProblems, Joining, KeeperSetup};
+use witness_client::{DiskProblems, KeeperSetup};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 const TEST_THE_DISK_EVERY: Duration = Duration::from_secs(1);
 
-/// There is no server and no route unless there are four or six keepers. The ledger's key is the log's.
-pub(crate) fn router(setup: &KeeperSetup) -> Result<(Option<Server>, Router)> {
+/// There is no route unless there are four or six keepers. The ledger's key is the log's.
+pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
     if Seats::of(setup.seats.len()).is_none() {
-        return Ok((None, Router::new()));
+        return Ok(Router::new());
     }
     let seat = |seat: &witness_client::Seat| Seat { key: (&seat.key).into(), address: seat.address.clone() };
     let aggregators = setup.segments_key.map(|key| (Owner::Aggregator, key.into()));
@@ -37,17 +37,13 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<(Option<Server>, Router)> {
         }
     });
     tasks.spawn(watch_for_a_hung_disk(server.clone(), setup.problems.clone()));
-    let (joiner, joining) = (server.clone(), setup.joining.clone());
-    joining.send_replace(Some(if server.status() == Status::Empty {
-        Joining::FirstTime
-    } else {
-        Joining::Again
-    }));
+    let (joiner, joining) = (server.clone(), setup.is_joining.clone());
+    joining.send_replace(true);
     tasks.spawn(async move {
         while joiner.status() != Status::Ready {
             sleep(LOOK_AGAIN_AFTER).await;
         }
-        joining.send_replace(None);
+        joining.send_replace(false);
     });
     // An answer would only wait, and the caller would not learn why.
     let problem = server.disk_problem();
@@ -56,7 +52,7 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<(Option<Server>, Router)> {
         ready(problem.borrow().is_none().then_some(request).ok_or_else(refusal))
     });
     // The tasks end when the routes are dropped.
-    Ok((Some(server.clone()), server.routes().route_layer(require_disk).layer(Extension(Arc::new(tasks)))))
+    Ok(server.routes().route_layer(require_disk).layer(Extension(Arc::new(tasks))))
 }
 
 /// A write that hangs gives no error. But every answer waits for the writes before it.

@@ -10,10 +10,10 @@ use axum::{
 use platform::{DataFolder, Seed};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use serde_json::json;
-use tlog::{Checkpoint, Signer, VerifierKey};
+use tlog::{Signer, VerifierKey};
 use tokio::{net::TcpListener, sync::watch, task::spawn_blocking};
 use transport::{Health, Identity, Limits, Metrics, PlainText, health_routes};
-use witness_client::{DiskProblems, Joining, KeeperSetup, Seat};
+use witness_client::{DiskProblems, KeeperSetup, Seat};
 
 /// With the bounds on a stranger's headers and body, this bounds the memory that strangers can hold.
 const MAX_CONNECTIONS: usize = 1024;
@@ -66,7 +66,7 @@ fn known_format<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
 
 struct Shown {
     problems: DiskProblems,
-    joining: watch::Receiver<Option<Joining>>,
+    is_joining: watch::Receiver<bool>,
 }
 
 /// Runs a keeper until the future is dropped. It returns only if it cannot start.
@@ -85,10 +85,9 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
         "this keeper's key, {key}, is not in `seats`: check `name` and `seed`"
     );
     let (problems, origin) = (DiskProblems::default(), log.name().to_owned());
-    let cosigned = watch::channel(Checkpoint::empty(&origin)).1;
-    let joining = watch::Sender::default();
-    let shown = Shown { problems: problems.clone(), joining: joining.subscribe() };
-    let joined = shown.joining.clone();
+    let is_joining = watch::Sender::default();
+    let shown = Shown { problems: problems.clone(), is_joining: is_joining.subscribe() };
+    let lacks_peers = shown.is_joining.clone();
     let setup = KeeperSetup {
         key,
         seed,
@@ -97,9 +96,8 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
         seats,
         plain_text,
         folder,
-        cosigned,
         problems: problems.clone(),
-        joining,
+        is_joining,
     };
     let open = move || {
         let claim = DataFolder::claim(&setup.folder, &setup.log.to_string())?;
@@ -115,7 +113,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
             "segments_key": segments_key,
             "plain_text": plain_text,
             "problems": problems.in_words(),
-            "lacks": joined.borrow().is_some().then_some("the other keepers, to catch up from them"),
+            "lacks": lacks_peers.borrow().then_some("the other keepers, to catch up from them"),
         });
         let body = body.to_string();
         ([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body)
@@ -127,7 +125,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
 
 impl Health for Shown {
     fn is_ready(&self) -> bool {
-        self.problems.in_words().is_empty() && self.joining.borrow().is_none()
+        self.problems.in_words().is_empty() && !*self.is_joining.borrow()
     }
 
     fn measure(&self, _: &mut Metrics) {}

@@ -7,6 +7,7 @@ use std::{fs::File, io::Write, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use configuration::{History, NeedsBridge, Unreadable};
 use platform::{DataFolder, read_if_present, replace_file};
 use tlog::{Checkpoint, Hash};
 use tokio::{task::spawn_blocking, time::timeout};
@@ -15,6 +16,7 @@ use crate::{Config, head::Head, node::Node, state::State};
 
 /// Each entry's leaf hash and bytes in turn, in postcard. The head's version is this file's too.
 const ENTRIES: &str = "entries";
+const FOLDER: &str = "log";
 const HEAD: &str = "head";
 const HANGS_AFTER: Duration = Duration::from_secs(5);
 
@@ -37,7 +39,7 @@ struct Unwritten {
 impl Cache {
     /// Gives an empty `state` all that comes before any damage. It blocks.
     pub fn open(config: &Config, state: &mut State) -> Result<Self> {
-        let folder = DataFolder::claim(config.folder.join("log"), &config.trust.deployment)?;
+        let folder = DataFolder::claim(config.folder.join(FOLDER), &config.trust.deployment)?;
         let head = folder.load(HEAD)?.map(|bytes| Head::from_bytes(&bytes)).transpose()?.unwrap_or_default();
         let file = read_if_present(&folder.path().join(ENTRIES))?.unwrap_or_default();
         state.splice(0, parse(&file));
@@ -90,6 +92,29 @@ impl Cache {
         }
         (self.entries, self.head) = (Some(end), head);
         Ok(())
+    }
+}
+
+/// Fails if the configuration in the replica's folder has a Raft group or the settings of release 0.1. It only reads.
+///
+/// A copy that is damaged or cut short may end before the migration did. It passes, and the keepers' copy is judged instead.
+pub fn require_bridged(config: &Config) -> Result<(), NeedsBridge> {
+    let folder = config.folder.join(FOLDER);
+    let head = platform::load_checked(&folder.join(HEAD)).ok().flatten();
+    let published = head.and_then(|bytes| Head::from_bytes(&bytes).ok()?.published);
+    let entries = parse(&std::fs::read(folder.join(ENTRIES)).unwrap_or_default());
+    if published.is_none_or(|published| published.size > entries.len() as u64) {
+        return Ok(());
+    }
+    let (key, mut history) = (configuration::Key::new(config.peer_seed.bytes()), History::default());
+    for bytes in entries {
+        if let Ok(entry) = protocol::decode(&bytes) {
+            history.apply(&key, Hash::leaf(&bytes), &entry);
+        }
+    }
+    match history.require_readable() {
+        Err(Unreadable::Older(why)) => Err(why),
+        _ => Ok(()),
     }
 }
 

@@ -6,19 +6,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use configuration::{
-    Configuration, Document,
-    v0_1::{Directory, LedgerFile, Powers},
-};
+use configuration::Document;
 use platform::Seed;
-use protocol::{Endorsers, GroupId, PublicKey, Trust, Weight};
-use replica::Machine;
+use protocol::{GroupId, Trust};
 use serde::{Deserialize, Serialize};
 use tlog::Signer;
 use transport::{Callers, Client, Identity, Party, RoleToken};
-use witness_client::{Keeper, LogKey, Seat, StockWitness, Witness};
+use witness_client::{LogKey, Seat, StockWitness, Witness};
 
-use crate::state::State;
+use crate::Machine;
 
 /// Everything that one ledger replica needs. Addresses are `host:port`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,8 +38,6 @@ pub struct Config {
     // hand, and needs that grace to last more than a second. It gains nothing else. See journal/probes.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub probe_hour_ms: Option<u64>,
-    /// Release 0.1's setting, which no longer has any effect.
-    pub checkpoint_every_bytes: Option<u64>,
     /// The ledger's own token, for calling aggregators.
     pub token: RoleToken,
     /// Who may call it.
@@ -65,7 +59,7 @@ pub struct Config {
     pub keepers: Vec<Seat>,
     /// Every replica, this one included, and where this one dials its `listen_peers`.
     pub machines: Vec<Machine>,
-    /// Where this replica dials the first groups. The configuration says which groups there are.
+    /// Where this replica asks for the log's entries if it has lost even the configuration.
     pub groups: Vec<Group>,
     /// For a node's address in the configuration, the one that this machine dials in its place.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -74,27 +68,15 @@ pub struct Config {
     pub trust: Trust,
     /// The configuration that the deployment begins with. It is not read once the log has one.
     pub first_config: Option<Document>,
-    /// Release 0.1's setting. It and the four below are read only to make the first version of the configuration.
-    pub tokens: Option<bool>,
-    /// Release 0.1's.
-    pub gateway: Option<PublicKey>,
-    /// Release 0.1's.
-    pub gateway_replaces: Option<Vec<PublicKey>>,
-    /// Release 0.1's.
-    pub endorsers: Option<Endorsers>,
-    /// Release 0.1's.
-    pub powers: Option<Powers>,
 }
 
-/// A group of aggregators.
+/// A shard, and the nodes that serve it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
     /// Its number.
     pub id: GroupId,
-    /// Its first share of uploads, in a file from release 0.1.
-    pub weight: Option<Weight>,
-    /// Where each replica's `listen_host` is dialled.
+    /// Where each node's `listen_host` is dialled.
     pub addresses: Vec<String>,
 }
 
@@ -138,37 +120,6 @@ impl Config {
         machines > self.machines.len() / 2
     }
 
-    /// Whether release 0.1 wrote this file, and it still has the settings that an import needs.
-    pub(crate) fn is_from_0_1(&self) -> bool {
-        self.first_config.is_none() && self.endorsers.is_some()
-    }
-
-    /// What a log that has no configuration is to begin with.
-    pub(crate) fn first_version(&self, state: &State, directory: &Directory) -> Option<Configuration> {
-        let logged = &mut state.config.current().clone();
-        directory.withdrawals().into_iter().for_each(|withdrawal| logged.withdraw(withdrawal));
-        if let Some(document) = self.first_config.clone() {
-            return Some(Configuration { document, ..logged.clone() });
-        }
-        let group = |group: &Group| {
-            let (weight, hosts) = (group.weight.unwrap_or_default(), group.addresses.clone());
-            (group.id, configuration::Group { weight, hosts, partials: Vec::new() })
-        };
-        let file = LedgerFile {
-            tokens: self.tokens.unwrap_or(false),
-            gateway: self.gateway,
-            gateway_replaces: self.gateway_replaces.as_deref().unwrap_or_default(),
-            groups: self.groups.iter().map(group).collect(),
-            endorsers: self.own_endorsers(logged)?,
-        };
-        Some(directory.import(file, logged, &state.catalog))
-    }
-
-    /// Those that release 0.1 would heed by this file, if it names any.
-    pub(crate) fn own_endorsers(&self, config: &Configuration) -> Option<Endorsers> {
-        Some(self.powers.clone().unwrap_or_default().endorsers(self.endorsers.clone()?, &config.revoked))
-    }
-
     pub(crate) fn aggregator_client(&self) -> Client {
         Client::holding(self.token.shown_to(Party::Aggregator)).allowing_for_narrow_lines()
     }
@@ -179,19 +130,6 @@ impl Config {
 
     pub(crate) fn seats(&self) -> Result<Vec<Seat>> {
         Seat::all(&self.keepers, &self.trust.ledger, &self.witnesses)
-    }
-
-    pub(crate) fn keeper_clients(&self) -> Result<Vec<Keeper>> {
-        let (policy, key) = (&self.trust.ledger, LogKey::new(&self.log_seed));
-        let client = |seat: &Seat| {
-            Keeper::new(
-                seat.client(self.token.plain_text())
-                    .with_token(key.token_for(&seat.key, self.token.plain_text())),
-                seat,
-                policy.log.clone(),
-            )
-        };
-        Ok(self.seats()?.iter().map(client).collect())
     }
 
     pub(crate) fn witness_clients(&self) -> Result<Vec<Witness>> {

@@ -11,7 +11,7 @@ use axum::{
     extract::{self, Request},
 };
 use bytes::Bytes;
-use configuration::{Change, Configuration, Swap, from_wire, to_wire, v0_1::Directory};
+use configuration::{Change, Configuration, Swap, from_wire, to_wire};
 use ledger_client::Reading;
 use protocol::{Entry, Hash, encode};
 use serde::de::DeserializeOwned;
@@ -49,6 +49,9 @@ pub(crate) async fn held(node: Shared) -> Result<Vec<u8>, Problem> {
 
 pub(crate) async fn swap(node: Shared, body: Body) -> Result<Vec<u8>, Problem> {
     let swap: Swap = parse(body).await?;
+    if swap.document.require_bridged().is_err() {
+        return Err(Problem::bad_request("malformed", "no group may have `hosts`, and `imported` must be empty"));
+    }
     let Configuration { version, document, .. } = confirmed(&node).await?;
     let changes_nothing =
         swap.previous == version && swap.document == document && swap.withdrawals.is_empty();
@@ -66,7 +69,7 @@ pub(crate) async fn change(
     body: Body,
 ) -> Result<Vec<u8>, Problem> {
     let change: Change = parse(body).await?;
-    if !may_ask(caller, &change, &node.config.peer_seed) {
+    if !may_ask(caller, &change) {
         return Err(caller.may_not("ask for that change to the configuration"));
     }
     let is_retirement = matches!(change, Change::RetireJobs(_));
@@ -116,10 +119,11 @@ async fn commit(node: &Node, swap: &Swap) -> Result<bool, Problem> {
 }
 
 /// Gives a log that is known to be whole the first version, from this replica's file, if it has none.
-pub(crate) fn log_first_version(node: &Node, draft: &mut State, directory: &Directory) {
+pub(crate) fn log_first_version(node: &Node, draft: &mut State) {
     if draft.config.is_empty()
-        && let Some(first) = node.config.first_version(draft, directory)
+        && let Some(document) = node.config.first_config.clone()
     {
+        let first = Configuration { document, ..draft.config.current().clone() };
         // Withdrawals that the log has are not logged again.
         let swap = Configuration::default().swap_for(first, Hash::default());
         draft.accept(Command::Append(encoded(node.config_key.seal(&swap).0)));

@@ -13,7 +13,6 @@ use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
 };
-use witness_client::Keeper;
 
 use crate::{
     Config,
@@ -22,9 +21,8 @@ use crate::{
     election::Obstacle,
     head::Head,
     holder::{Deposed, Holder, with_keepers},
-    import,
     node::Node,
-    reconcile::Claims,
+    reconcile::{ASK_AGAIN_AFTER, Claims},
     refill::{Source, refill},
     state::State,
 };
@@ -40,8 +38,6 @@ const DEAF_AFTER: Duration = Duration::from_millis(2500);
 pub(crate) struct Leading {
     pub cosigning: Cosigning,
     pub keepers: Keepers,
-    /// The same, as release 0.1 left its entries with them.
-    old_keepers: Vec<Keeper>,
 }
 
 impl Leading {
@@ -56,7 +52,6 @@ impl Leading {
                 Owner::Ledger,
                 config.log_seed.bytes(),
             )?,
-            old_keepers: config.keeper_clients()?,
         })
     }
 
@@ -120,11 +115,10 @@ impl Leading {
                 with_keepers(node, &mut head, TakeOver::outcome)
             )?;
             let (log, head) = (log.into_leader(), head.into_leader());
-            let is_first = found.vote.is_none() && node.read_copy(|state| state.head.serial == 0);
-            let (list, old) = match is_first {
-                true => import::take_over(node, &self.old_keepers).await,
-                false => (log.machine.list().clone(), import::Remains::default()),
-            };
+            if found.vote.is_none() {
+                wait_for_every_proposer(node).await;
+            }
+            let list = log.machine.list().clone();
             let last = head.machine.list().entries(0).next().map(|bytes| Head::from_bytes(bytes)).transpose();
             let last = match last {
                 Ok(last) => last.unwrap_or_default(),
@@ -137,10 +131,12 @@ impl Leading {
                 Ok((mut draft, replaced)) => {
                     stop_if_shut_out(node, draft.config.require_readable()).await;
                     node.change_copy(|copy| replaced.inspect(|from| _ = copy.splice(*from, Vec::new())));
-                    draft.adopt(&old.head);
                     draft.adopt(&last);
-                    let directory = import::directory::find(node, &draft, old).await;
-                    crate::configuring::log_first_version(node, &mut draft, &directory);
+                    crate::configuring::log_first_version(node, &mut draft);
+                    if let Err(why @ Unreadable::Older(_)) = draft.config.require_readable() {
+                        node.explain(Obstacle::Refusing(why.to_string()));
+                        return std::future::pending().await;
+                    }
                     return Holder::begin(node, log, head, draft).await;
                 }
                 Err(why) => self.wait_for_entries(node, why).await?,
@@ -177,7 +173,7 @@ impl Leading {
             let lacking = claims.lacking(&draft);
             if !lacking.is_empty()
                 && refusal.is_none()
-                && refill(node, Source::all(node, &self.old_keepers), &lacking, signed).await
+                && refill(node, Source::all(node), &lacking, signed).await
             {
                 continue;
             }
@@ -238,6 +234,17 @@ impl Leading {
                 _ => duty.done(),
             }
         }
+    }
+}
+
+/// A proposer with an empty disk cannot tell a new deployment from one whose keepers have forgotten everything. Any peer may have
+/// the only copy of the log, so the first holder begins only once it has heard them all.
+async fn wait_for_every_proposer(node: &Node) {
+    while node.read_copy(|state| state.head.serial == 0) {
+        let heard = node.heard_peers();
+        let Some(silent) = node.peers.iter().find(|peer| heard.iter().all(|it| it.rank != peer.rank)) else { return };
+        node.explain(Obstacle::Waiting(format!("the ledger's first start needs all its machines: start {}", silent.name)));
+        sleep(ASK_AGAIN_AFTER).await;
     }
 }
 

@@ -27,7 +27,6 @@ use crate::{
     clocks::Clocks,
     election::{Election, Obstacle, Standing},
     following,
-    import::{self, Imported, OldFolder},
     leading::Leading,
     offers::Offering,
     peers::{self, Peer},
@@ -92,7 +91,6 @@ pub(crate) struct Node {
     pub has_all_blobs: AtomicBool,
     /// Why it cannot copy them now, in words.
     pub blob_problem: watch::Sender<Option<String>>,
-    pub imported: Imported,
     pub orders: crate::revocations::Orders,
     /// Whether it has had all that a holder had, since it started.
     pub was_confirmed: AtomicBool,
@@ -148,7 +146,6 @@ async fn serve(config: Config) -> Result<()> {
     let for_peers = following::routes()
         .merge(proposing::routes())
         .merge(blobs::routes())
-        .merge(import::routes())
         .merge(crate::distance::routes())
         .merge(crate::revocations::routes())
         .merge(crate::succession::routes());
@@ -165,7 +162,6 @@ async fn serve(config: Config) -> Result<()> {
         never = blobs::keep_repairing(&node) => match never {},
         never = crate::segments::run(&node) => match never {},
         never = probing::keep_probing(&node) => match never {},
-        Err(failure) = import::finish(&node) => Err(failure),
         failure = cache.keep_writing(&node) => failure,
     }
 }
@@ -177,16 +173,10 @@ impl Node {
         let (mut copy, own) =
             (State::new(Arc::new(config.trust.clone()), config_key.clone()), config.clone());
         let open = move || {
-            // First, so that nothing is written to another deployment's folder.
-            let old = OldFolder::open(&own, copy.clone())?;
             let (cache, shelves) = (Cache::open(&own, &mut copy)?, Shelves::open(&own)?);
-            anyhow::Ok((old, cache, shelves, crate::revocations::Orders::open(&own)?, copy))
+            anyhow::Ok((cache, shelves, crate::revocations::Orders::open(&own)?, copy))
         };
-        let (old, cache, shelves, orders, mut copy) = spawn_blocking(open).await??;
-        let imported = match old {
-            Some(old) => old.import(&shelves, &mut copy).await?,
-            None => Imported::default(),
-        };
+        let (cache, shelves, orders, copy) = spawn_blocking(open).await??;
         let node = Self {
             started_at: clock.read().time,
             first_speed: clock.inner().speed(),
@@ -218,7 +208,6 @@ impl Node {
             has_peers_blobs: AtomicBool::new(false),
             has_all_blobs: AtomicBool::new(false),
             blob_problem: watch::Sender::default(),
-            imported,
             orders,
             was_confirmed: AtomicBool::new(false),
             copy: copy.into(),
@@ -320,14 +309,13 @@ impl Node {
         }
     }
 
-    /// The groups that are running, drained or not. A log that has lost its configuration is refilled from the file's.
+    /// The shards, drained or not. A log that has lost its configuration is refilled from the file's.
     pub fn groups(&self, state: &State) -> Vec<Group> {
         let Ok(config) = state.configuration() else { return self.config.groups.clone() };
         let dialled = |&id| {
-            let own = self.config.groups.iter().find(|own| own.id == id && !config.document.is_shard(id));
             let hosts = config.document.hosts_of(id).into_iter();
             let hosts = hosts.map(|host| self.config.dial.get(&host).cloned().unwrap_or(host));
-            own.cloned().unwrap_or_else(|| Group { id, weight: None, addresses: hosts.collect() })
+            Group { id, addresses: hosts.collect() }
         };
         config.document.groups.keys().map(dialled).collect()
     }

@@ -14,7 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::net::TcpListener;
 use transport::{Client, Method, Problem, read_body};
 
-use crate::Config;
+use crate::{Config, Machine};
 
 /// For a blob, or for the names of several million.
 const MAX_ANSWER_BYTES: usize = 4 * MAX_BLOB_BYTES;
@@ -37,7 +37,7 @@ impl Peer {
             .allowing_for_narrow_lines()
             .with_response_limit(MAX_ANSWER_BYTES);
         let others = config.machines.iter().filter(|machine| machine.name != config.machine);
-        let peer = |it: &replica::Machine| Self {
+        let peer = |it: &Machine| Self {
             rank: config.rank_of(&it.name),
             name: it.name.clone(),
             address: it.address.clone(),

@@ -3,10 +3,9 @@
 //! The operator may write anything, but the configuration only by a swap. Every other role may write only what its own work calls for, so that whoever
 //! breaks into a front or the issuer cannot offer keys, lose slots, spend budgets or grant roles.
 
-use configuration::{Change, v0_1::Powers};
+use configuration::Change;
 use ledger_client::Visibility;
-use platform::Seed;
-use protocol::{Entry, Hash, decode};
+use protocol::{Entry, decode};
 use transport::Party;
 
 /// Whether `caller` may append `entry`. Only the ledger's own leader logs keys and offers, and jobs have their own route.
@@ -15,10 +14,10 @@ pub(crate) fn may_append(caller: Party, entry: &[u8]) -> bool {
         Ok(Entry::Config(_)) => false,
         _ if caller == Party::Operator => true,
         Ok(Entry::Build(_) | Entry::Model(_) | Entry::Endorsement(_)) => caller == Party::Front,
-        Ok(Entry::Close(_) | Entry::Release(_) | Entry::Watermark(_) | Entry::Nonce(_)) => {
+        Ok(Entry::Close(_) | Entry::Release(_) | Entry::Nonce(_)) => {
             caller == Party::Aggregator
         }
-        Ok(Entry::Chip(_) | Entry::Job(_) | Entry::Key(_) | Entry::Offer(_) | Entry::Withdrawal(_))
+        Ok(Entry::Chip(_) | Entry::Job(_) | Entry::Key(_) | Entry::Offer(_) | Entry::Watermark(_) | Entry::Withdrawal(_))
         | Err(_) => false,
     }
 }
@@ -29,15 +28,10 @@ pub(crate) fn may_store(caller: Party, shelf: Visibility) -> bool {
 }
 
 /// Whether `caller` may ask for `change`.
-pub(crate) fn may_ask(caller: Party, change: &Change, peer_seed: &Seed) -> bool {
+pub(crate) fn may_ask(caller: Party, change: &Change) -> bool {
     caller == Party::Operator
         || match change {
             Change::RetireJobs(_) => caller == Party::Front,
             Change::Issuer(_) => caller == Party::Issuer,
-            // Hashes are compared, so the time taken says nothing of use about the key.
-            Change::ImportFront(import) => {
-                let key = Powers::key_of(peer_seed.bytes(), &import.node);
-                caller == Party::Front && Hash::of(&import.key.0) == Hash::of(&key.0)
-            }
         }
 }

@@ -1,4 +1,4 @@
-//! If the keepers have lost entries that were signed, a proposer takes them from a copy. Its peers have one, and each group has
+//! If the keepers have lost entries that were signed, a proposer takes them from a copy. Its peers have one, and each node has
 //! all that it has followed. The operator can also bring anyone's.
 //!
 //! None is trusted for it: entries are taken only as far as they hash to a root that the log's key has signed.
@@ -10,7 +10,6 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{decode, service::LOG_PATH};
 use tlog::{Checkpoint, Ed25519, Hash, Tree};
 use transport::{Client, Method, Problem};
-use witness_client::Keeper;
 
 use crate::{
     following::entries_of,
@@ -27,10 +26,6 @@ pub(crate) enum Source<'a> {
     Peer(&'a Peer),
     /// Each is asked by itself, since one on an empty disk answers too.
     Aggregator(Client, String),
-    /// What release 0.1 left with a keeper.
-    OldKeeper(&'a Keeper),
-    /// What it left in this proposer's folder.
-    OldFolder(&'a [Bytes]),
 }
 
 /// Brings this proposer's copy to one of the checkpoints in `wanted`, even in place of its unsigned end. False if nobody has the
@@ -81,7 +76,7 @@ pub(crate) fn take_copy(state: &mut State, note: &str, entries: &[Bytes]) -> Res
 }
 
 /// The tree of the entries that are published, or are among the first `signed`.
-pub(crate) fn settled(state: &State, signed: u64) -> Tree {
+fn settled(state: &State, signed: u64) -> Tree {
     (0..state.published_size().max(signed)).filter_map(|index| state.tree.leaf(index)).collect()
 }
 
@@ -102,16 +97,15 @@ fn put_back(state: &mut State, from: u64, theirs: &[Bytes]) -> bool {
 }
 
 impl<'a> Source<'a> {
-    pub fn all(node: &'a Node, old_keepers: &'a [Keeper]) -> Vec<Self> {
+    pub fn all(node: &'a Node) -> Vec<Self> {
         let (groups, client) = (node.read_copy(|state| node.groups(state)), node.config.aggregator_client());
         let addresses = BTreeSet::from_iter(groups.into_iter().flat_map(|group| group.addresses));
         let groups = addresses.into_iter().map(|address| Self::Aggregator(client.clone(), address));
-        let old = old_keepers.iter().map(Self::OldKeeper).chain([Self::OldFolder(&node.imported.entries)]);
-        node.peers.iter().map(Self::Peer).chain(groups).chain(old).collect()
+        node.peers.iter().map(Self::Peer).chain(groups).collect()
     }
 
     /// The most entries of its copy that take `tree` to one of `wanted`, if any do.
-    pub async fn proven_entries(self, mut tree: Tree, wanted: &[Checkpoint]) -> Option<Vec<Bytes>> {
+    async fn proven_entries(self, mut tree: Tree, wanted: &[Checkpoint]) -> Option<Vec<Bytes>> {
         let (from, mut entries) = (tree.size(), Vec::new());
         while wanted.iter().any(|checkpoint| checkpoint.size > tree.size()) {
             let Some(page) = self.page(tree.size()).await.filter(|page| !page.is_empty()) else { break };
@@ -132,8 +126,6 @@ impl<'a> Source<'a> {
                     .await;
                 decode(&answer.ok()?.ok().ok()?.body).ok()
             }
-            Self::OldKeeper(keeper) => keeper.entries(from).await.ok(),
-            Self::OldFolder(entries) => entries.get(from as usize..).map(<[_]>::to_vec),
         }
     }
 }

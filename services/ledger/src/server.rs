@@ -25,7 +25,6 @@ use crate::{
     Status,
     backlog::backlog,
     blobs, configuring,
-    import::directory,
     node::{Node, Unavailable},
     permissions::{may_append, may_store},
     quotas::Account,
@@ -77,7 +76,6 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/refill", post(refill))
         .route("/v1/config/held", get(configuring::held))
         .route(ledger_client::REVOCATIONS_PATH, post(crate::revocations::take_order))
-        .route("/v1/directory/lost", post(directory::take_last_copies))
         .route("/v1/backlog", get(missing_releases));
     callers
         .guard(&[Front, Aggregator, Issuer], confirmed(for_followers))
@@ -85,7 +83,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .merge(callers.guard(&[Front], confirmed(for_fronts)))
         .merge(callers.guard(&[], confirmed(for_the_operator)))
         .merge(callers.guard(&[Front, Aggregator, Issuer], reading))
-        .merge(callers.guard(&[Front], directory::fronts_routes().route(STATUS_PATH, get(status))))
+        .merge(callers.guard(&[Front], Router::new().route(STATUS_PATH, get(status))))
         .merge(callers.guard(&[], mending))
         .route_layer(map_request_with_state(node.clone(), count))
         .with_state(node)

@@ -51,7 +51,7 @@ pub(crate) enum Command {
     Reserve(usize),
     /// Appends a job that was admitted beside `jobs` others, unless another has been logged meanwhile.
     AppendJob { jobs: u64, entry: Bytes },
-    /// Appends what `group` decided when it had read so many entries, unless one of its watermarks has been logged since.
+    /// Appends what a node decided about the shard `group` when it had read so many entries, unless that is outdated.
     AppendFenced { group: GroupId, read: u64, entries: Vec<Bytes> },
     /// Appends entries planned in the slot `now`, unless witnessed time has left it meanwhile, another offer
     /// has got ahead of theirs, or a renewal among them is no longer due.
@@ -252,12 +252,6 @@ impl State {
         })
     }
 
-    /// Whether a watermark of `group` comes after the first `read` entries. Another start of that group may have logged it.
-    fn has_watermark_since(&self, group: GroupId, read: u64) -> bool {
-        let mut later = self.catalog.entries().iter().skip(read as usize);
-        later.any(|entry| matches!(decode(entry), Ok(Entry::Watermark(it)) if it.group == group))
-    }
-
     /// Whether `new` makes a slot due, and leaves out an offer for it that was logged while it was being cosigned.
     /// Readers would take that slot's keys for final. The next round covers the offer.
     fn would_outrun_an_offer(&self, new: &Published) -> bool {
@@ -301,12 +295,8 @@ impl State {
                 return false;
             }
             Command::AppendJob { entry, .. } => self.append(vec![entry]),
-            Command::AppendFenced { group, read, .. } if self.has_watermark_since(group, read) => {
-                return false;
-            }
             Command::AppendFenced { group, read, entries }
-                if self.config.current().document.is_shard(group)
-                    && crate::shards::is_outdated(&self.catalog, group, read, &entries) =>
+                if crate::shards::is_outdated(&self.catalog, group, read, &entries) =>
             {
                 return false;
             }

@@ -9,10 +9,10 @@ use endorsing::NamedSigners;
 use ledger_client::Visibility;
 use platform::ClockReading;
 use protocol::{Closing, Endorsers, GroupId, Hash, Slot, Subject, Weight};
-use replica::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    ReplicaStatus, Role,
     election::Standing, fitness::fault, node::Node, retired_on_offer, settled_lineup, slots_ahead,
     state::State,
 };
@@ -25,8 +25,8 @@ const ALL_DRAINED: &str =
 /// The answer to `GET /status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
-    /// Its part among the proposers. The `term` is the number of the holder's ballot, and `applied` counts entries.
-    pub replica: replica::Status,
+    /// Its part among the proposers.
+    pub replica: ReplicaStatus,
     /// How many entries the newest witnessed checkpoint covers.
     pub log_size: Option<u64>,
     /// That checkpoint's time, in Unix seconds.
@@ -106,7 +106,6 @@ impl Status {
             .into_iter()
             .chain(keepers)
             .filter(|_| replica.role == Role::Leader && stalled.is_none());
-        let ignored = node.read(|state| config_warning(node, state)).ok().flatten();
         let problems = node
             .read_copy(|state| fault(node, state))
             .into_iter()
@@ -116,9 +115,7 @@ impl Status {
             .chain(drained)
             .chain(expiring)
             .chain(as_leader)
-            .chain(ignored)
             .chain(node.read(|state| crate::lost_blobs::warnings(node, state)).unwrap_or_default())
-            .chain(node.read(partials_warning).ok().flatten())
             .chain(node.prober.problem())
             .chain(node.blob_problem.borrow().clone())
             .chain((replica.is_serving() && !node.has_all_blobs.load(Relaxed)).then(|| REFILLING.to_owned()))
@@ -160,8 +157,7 @@ impl Status {
     }
 }
 
-/// In the form in which the replicas of a group tell theirs, so that one monitor reads both.
-pub(crate) fn part_of(node: &Node) -> replica::Status {
+pub(crate) fn part_of(node: &Node) -> ReplicaStatus {
     let (Standing { leader, ballot, obstacle, is_in_touch, .. }, config) = (node.standing(), &node.config);
     let waiting_for = if node.disk.borrow().hangs {
         Some("its disk, which hangs".to_owned())
@@ -175,7 +171,7 @@ pub(crate) fn part_of(node: &Node) -> replica::Status {
         (!node.has_peers_blobs.load(Relaxed)).then(|| "its copy of the blobs".to_owned())
     };
     let mut names = config.machines.iter().map(|machine| machine.name.clone());
-    replica::Status {
+    ReplicaStatus {
         role: match leader {
             Some(rank) if rank == config.rank() => Role::Leader,
             Some(_) => Role::Follower,
@@ -218,24 +214,6 @@ fn undrained_groups(state: &State) -> Vec<GroupId> {
 
 fn is_all_drained(state: &State) -> bool {
     state.configuration().is_ok_and(|config| config.undrained_groups().next().is_none())
-}
-
-fn config_warning(node: &Node, state: &State) -> Option<String> {
-    let config = state.configuration().ok()?;
-    (node.config.own_endorsers(config)? != config.document.endorsers).then(|| {
-        "it ignores the [endorsers] in ledger.toml, which differ from the configuration's; see `tally config show`, \
-         and delete them from the file"
-            .to_owned()
-    })
-}
-
-fn partials_warning(state: &State) -> Option<String> {
-    let document = Some(&state.configuration().ok()?.document).filter(|it| !it.triples.is_empty())?;
-    let (id, _) = document.groups.iter().find(|(_, it)| !it.hosts.is_empty() && it.partials.is_empty())?;
-    Some(format!(
-        "nodes have no address for the counts of group {id}, so the releases that they share wait: run `tally upgrade` again, \
-         with the build that is serving"
-    ))
 }
 
 fn missing_builds(node: &Node, state: &State) -> BTreeSet<Hash> {

@@ -14,7 +14,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub(crate) fn load(folder: &DataFolder) -> anyhow::Result<Configuration> {
     let copy = folder.load(FILE)?.map_or(Ok(Configuration::default()), |bytes| from_wire(&bytes));
-    copy.with_context(|| format!("cannot use {}", folder.path().join(FILE).display()))
+    let copy = copy.with_context(|| format!("cannot use {}", folder.path().join(FILE).display()))?;
+    // The ledger may have a later version without Raft. If not, it says so when it is asked.
+    Ok(if copy.document.require_bridged().is_ok() { copy } else { Configuration::default() })
 }
 
 /// Only proposers can decrypt the logged versions. So a node asks at its start, and whenever the log shows a change.

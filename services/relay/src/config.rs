@@ -8,7 +8,7 @@ use protocol::Trust;
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use transport::{BearerToken, Identity, PlainText};
+use transport::{Identity, PlainText};
 
 /// Everything that a relay needs to know. Nothing in it lets anyone read or change a count.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,8 +28,6 @@ pub struct Config {
     // Off by default, since whoever writes the plan sets this clock. Set it only in a test, which can then play days in
     // seconds. That gain was not measured. See journal/fleet.md.
     pub clock_plan: Option<PathBuf>,
-    /// Version 0.1 wrote this, and it has no effect.
-    pub token: Option<BearerToken>,
     /// With this key, its status port speaks TLS too. Only the operator's own relays have one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub status_seed: Option<Seed>,

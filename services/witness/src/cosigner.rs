@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use aws_lc_rs::signature::Ed25519KeyPair;
 use platform::{Clock, DataFolder, SteadyClock};
-use tlog::{Checkpoint, Ed25519, Hash, Signed, Signer, VerifierKey};
+use tlog::{Ed25519, Hash, Signed, Signer, VerifierKey};
 use tokio::sync::watch;
 use witness_client::{DiskProblems, Report, Status};
 
@@ -19,7 +19,6 @@ pub struct Cosigner {
     signer: Signer,
     folder: DataFolder,
     shown: Arc<Shown>,
-    cosigned: watch::Sender<Checkpoint>,
 }
 
 /// What anyone may ask of a witness. Reading it never waits for the cosigner, and so never for the disk.
@@ -63,16 +62,11 @@ impl Cosigner {
             segments_key: config.segments_key,
             log,
         });
-        Ok(Self { cosigned: watch::Sender::new(judge.checkpoint().clone()), judge, signer, folder, shown })
+        Ok(Self { judge, signer, folder, shown })
     }
 
     pub fn shown(&self) -> Arc<Shown> {
         self.shown.clone()
-    }
-
-    /// Follows the checkpoint last cosigned.
-    pub fn cosigned(&self) -> watch::Receiver<Checkpoint> {
-        self.cosigned.subscribe()
     }
 
     /// See [`Judge::hear`].
@@ -95,7 +89,6 @@ impl Cosigner {
             tracing::info!("caught up, and cosigning from size {}", next.signed.checkpoint().size);
         }
         self.judge.accept(approved);
-        self.cosigned.send_replace(next.signed.checkpoint().clone());
         // Before the cosignature leaves, so that no report made after that can lack its checkpoint.
         let line = next.line.clone();
         self.shown.progress.send_replace(Progress { last: Some(next), ready: true, caught_up: true });

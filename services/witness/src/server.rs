@@ -19,7 +19,7 @@ use tokio::{
     task::{JoinSet, spawn_blocking},
 };
 use transport::{HeaderMap, Health, Limits, Metrics, PlainText, Problem, StatusCode, health_routes};
-use witness_client::{Joining, KeeperSetup, MountKeeper, Seat, Witness, is_from_the_log};
+use witness_client::{KeeperSetup, MountKeeper, Seat, Witness, is_from_the_log};
 
 use crate::{
     Config, Refusal,
@@ -50,7 +50,7 @@ struct Shared {
     shown: Arc<Shown>,
     cosigner: Arc<Mutex<Cosigner>>,
     strangers: Arc<Queue>,
-    keeper: watch::Receiver<Option<Joining>>,
+    is_keeper_joining: watch::Receiver<bool>,
 }
 
 /// Lets strangers wait for the cosigner one at a time.
@@ -73,7 +73,7 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
     let peer =
         |seat: &Seat| Witness::new(seat.client(plain_text), &seat.address, seat.key.clone(), log.clone());
     let peers: Vec<_> = seats.iter().filter(|seat| seat.key != own).map(peer).collect();
-    let (joining, joined) = watch::channel(None);
+    let (is_joining, is_keeper_joining) = watch::channel(false);
     let open = move || {
         let cosigner = Cosigner::open(&config)?;
         let keeper = keeper(KeeperSetup {
@@ -84,9 +84,8 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
             seats,
             plain_text,
             folder: config.folder,
-            cosigned: cosigner.cosigned(),
             problems: cosigner.shown().problems.clone(),
-            joining,
+            is_joining,
         })?;
         anyhow::Ok((cosigner, keeper))
     };
@@ -97,7 +96,7 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
 
     let _asking: JoinSet<()> = peers.into_iter().map(|peer| ask(peer, cosigner.clone())).collect();
     let strangers = Arc::new(Queue { places: Semaphore::new(MAX_STRANGERS_WAITING), head: Mutex::new(()) });
-    let shared = Shared { log: log.clone(), own, plain_text, shown, cosigner, strangers, keeper: joined };
+    let shared = Shared { log: log.clone(), own, plain_text, shown, cosigner, strangers, is_keeper_joining };
     let router = Router::new()
         .route("/add-checkpoint", post(add_checkpoint))
         .route(&format!("/{}/checkpoint", Hash::of(log.name().as_bytes())), get(checkpoint))
@@ -124,8 +123,7 @@ impl Health for Shared {
     /// Not until it has cosigned since it started: before that, a fellow that restarts learns nothing new from it.
     fn is_ready(&self) -> bool {
         let status = self.shown.status();
-        // The first witnesses to leave release 0.1 have no fellows to join, and the upgrade must go on.
-        status.caught_up && status.problems.is_empty() && *self.keeper.borrow() != Some(Joining::Again)
+        status.caught_up && status.problems.is_empty() && !*self.is_keeper_joining.borrow()
     }
 
     fn measure(&self, metrics: &mut Metrics) {

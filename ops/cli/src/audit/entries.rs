@@ -5,7 +5,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use audit::Auditor;
-use configuration::v0_1::is_marker;
 use protocol::{Catalog, Endorsement, Entry, Hash, Slots, Withdrawal, decode};
 use segment::{Record, Round};
 use serde_json::json;
@@ -139,7 +138,7 @@ fn summary(entry: &Entry) -> (&'static str, String) {
         }
         Entry::Withdrawal(Withdrawal::Drained(group)) => ("withdrawal", format!("group {group} is drained")),
         Entry::Withdrawal(Withdrawal::Retired(id)) => ("withdrawal", format!("{} is retired", id.short())),
-        Entry::Withdrawal(Withdrawal::Revoked(id)) if is_marker(id) => {
+        Entry::Withdrawal(Withdrawal::Revoked(id)) if id.0.starts_with(b"gained") => {
             ("withdrawal", "only a marker of release 0.1: a node gained a power".to_owned())
         }
         Entry::Withdrawal(Withdrawal::Revoked(id)) => ("withdrawal", format!("{} is revoked", id.short())),

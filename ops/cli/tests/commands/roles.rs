@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use configuration::{Access, Change, Configuration, Grant, IssuerReport, to_wire, v0_1::FrontImport};
+use configuration::{Change, Configuration, Grant, IssuerReport, to_wire};
 use deployment::{Binaries, Cluster, Role, Service, read_toml};
 use ledger_client::Visibility;
 use privacy::Fraction;
@@ -159,12 +159,6 @@ async fn cases(site: &Site) -> Vec<Case> {
     let issuer = config.document.issuer.clone().unwrap();
     let (seed, accounts) = (issuer.seed.unwrap(), issuer.accounts.unwrap());
     let report = IssuerReport { seed, accounts, keys: issuer.keys, ..IssuerReport::default() };
-    let import = FrontImport {
-        node: "front-1/front".into(),
-        key: nothing,
-        access: Access::default(),
-        schema: String::new(),
-    };
     let watermark = Watermark { generation: Generation { number: 1, nonce: 1 }, batches: 0 };
     let intruders = configuration::Group { hosts: vec!["intruder:1".into()], ..Default::default() };
     let blob = |method, path: String, allowed| Case { method, ..post(Ledger, &path, Vec::new(), allowed) };
@@ -185,7 +179,7 @@ async fn cases(site: &Site) -> Vec<Case> {
         post(Ledger, "/v1/entries/0/0", encode(&vec![encode(&close)]), &[Aggregator]),
         post(Ledger, "/v1/entries/0/0", encode(&vec![encode(&build)]), &[]),
         append(&[&release], &[Aggregator]),
-        append(&[&Entry::Watermark(WatermarkEntry { group: GroupId(9), watermark })], &[Aggregator]),
+        append(&[&Entry::Watermark(WatermarkEntry { group: GroupId(9), watermark })], &[]),
         post(Ledger, ledger_client::SEGMENTS_PATH, Vec::new(), &[Aggregator]),
         append(&[first(|entry| matches!(entry, Entry::Key(_)))], &[]),
         append(&[&offer], &[]),
@@ -196,7 +190,6 @@ async fn cases(site: &Site) -> Vec<Case> {
         ask(&Change::Issuer(report), &[Issuer]),
         ask(&Change::RetireJobs([job.id()].into()), &[Front]),
         ask(&Change::RetireJobs([job.id(), nothing].into()), &[]),
-        ask(&Change::ImportFront(import.into()), &[]),
         swap(&config, |_| ()),
         swap(&config, |config| config.document.schema.clear()),
         swap(&config, |config| config.revoked = [nothing].into()),

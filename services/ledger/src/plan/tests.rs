@@ -9,8 +9,6 @@ use tlog::Policy;
 mod endorsements;
 mod shards;
 
-use configuration::v0_1::{Directory, LedgerFile};
-
 use super::*;
 use crate::{
     head::Published,
@@ -754,27 +752,6 @@ fn a_third_gateway_key_waits_for_a_day_that_has_not_had_two() {
     }
     assert_eq!(audit::Review::of(&world.catalog, &endorsing::policy_of(&world.endorsers)).findings, []);
     assert_eq!(world.offer(world.now).gateway, world.gateway);
-}
-
-/// Each case is the key in an old or a new file, and what release 0.1 would have offered by it.
-#[test]
-fn a_file_from_release_0_1_brings_no_gateway_key_that_was_replaced_or_abandoned() {
-    let (mut world, key) = (World::new(&[OLD]), |byte| PublicKey([byte; 32]));
-    for (offered, day) in [(1, 0), (3, 1)] {
-        (world.gateway, world.now) = (Some(key(offered)), hour(24 * day + 5));
-        world.settle();
-    }
-    for (configured, imported) in [(1, 3), (2, 3), (3, 3), (4, 4)] {
-        let file = LedgerFile {
-            tokens: false,
-            gateway: Some(key(configured)),
-            gateway_replaces: &Vec::from_iter((1..configured).map(key)),
-            groups: BTreeMap::new(),
-            endorsers: Endorsers::default(),
-        };
-        let first = Directory::default().import(file, &world.config, &world.catalog);
-        assert_eq!(first.document.gateway.offered, Some(key(imported)), "from key {configured}");
-    }
 }
 
 /// Replicas of two versions may differ on whether an entry has an effect, and must still append the same entries after it.

@@ -183,7 +183,7 @@ async fn f10_disks_restored_from_a_backup_sign_nothing_and_take_nothing() {
 async fn f10_missing_entries_are_taken_from_a_group_only_if_they_are_what_was_witnessed() {
     let (port, mut cluster) = (Port::reserve(), Cluster::new());
     cluster.groups =
-        vec![Group { id: GroupId(0), weight: Default::default(), addresses: vec![port.address.clone()] }];
+        vec![Group { id: GroupId(0), addresses: vec![port.address.clone()] }];
     let mut cluster = cluster.started();
     cluster.append(&entries([0, 1, 2])).await;
 
@@ -592,4 +592,19 @@ async fn f10_no_drain_retirement_or_revocation_is_undone_by_the_loss_of_every_di
     let recovered = eventually("a configuration", async || cluster.ledger().configuration().await.ok()).await;
     changed.version = recovered.version;
     assert_eq!(recovered, changed);
+}
+
+#[tokio::test]
+async fn a_raft_group_cannot_be_brought_back() {
+    let mut cluster = Cluster::new();
+    cluster.is_configured = true;
+    let cluster = cluster.started();
+    let ledger = cluster.ledger();
+    let before = eventually("a configuration", async || ledger.configuration().await.ok()).await;
+    let (mut edited, raft) = (before.clone(), configuration::Group { hosts: vec!["replica:1".into()], ..Default::default() });
+    edited.document.groups.insert(GroupId(0), raft);
+    let swap = before.swap_for(edited, Hash::default());
+    let refusal = async || ledger.swap(&swap).await.unwrap_err().to_string().contains("`hosts`").then_some(());
+    eventually("a refusal", refusal).await;
+    assert_eq!(eventually("a configuration", async || ledger.configuration().await.ok()).await, before);
 }

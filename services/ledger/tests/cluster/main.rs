@@ -2,7 +2,6 @@
 
 mod clocks;
 mod faults;
-mod import;
 mod interface;
 mod liars;
 mod offers;

@@ -1,23 +1,30 @@
-//! The leader against groups that give keys as aggregators do.
+//! The leader against shards whose keys are given as nodes give them.
 
 use std::sync::Arc;
 
 use attest::Identity;
-use axum::{Router, routing::post};
+use axum::{Router, http::HeaderMap, routing::post};
 use bytes::Bytes;
 use ledger::Group;
 use protocol::{
     Build, Catalog, Entry, GroupId, Hash, Key, KeyTerms, Model, PublicKey, Slot, Subject, decode, encode,
-    service::{CHIP_PATH, KEYS_PATH, KeyRequest},
+    service::{CHIP_PATH, GROUP_HEADER, KEYS_PATH, KeyRequest},
 };
+use tokio::sync::watch;
 use transport::Party;
 
 use crate::rig::{Cluster, Port, Process, START, eventually};
 
 const BUILD: Hash = Hash([1; 32]);
 
-/// With another `disk`, the group has lost its keys.
-fn start_group(cluster: &Cluster, port: &Port, group: u32, disk: u8) -> Process {
+/// What each of two shards' keys follow from. With another number, the shard has lost its keys, and with none it is silent.
+type Disks = [Option<u8>; 2];
+
+fn start_node(cluster: &Cluster, port: &Port) -> Process {
+    start_node_with(cluster, port, watch::channel([Some(0); 2]).1)
+}
+
+fn start_node_with(cluster: &Cluster, port: &Port, disks: watch::Receiver<Disks>) -> Process {
     let chip = Arc::new(cluster.vendor.make_chip());
     let subject = Subject::Chip(protocol::chip_id(chip.certificate()));
     let endorse =
@@ -25,7 +32,10 @@ fn start_group(cluster: &Cluster, port: &Port, group: u32, disk: u8) -> Process 
     let endorsements = crate::rig::endorsers().map(endorse).into();
     let evidence = encode(&protocol::ChipEvidence { certificate: chip.certificate().clone(), endorsements });
     let identity = Identity { measurement: BUILD, trust: cluster.trust.digest() };
-    let give_key = move |body: Bytes| async move {
+    let give_key = move |headers: HeaderMap, body: Bytes| async move {
+        let group: u32 = headers[GROUP_HEADER].to_str().unwrap().parse().unwrap();
+        let disk = disks.borrow()[group as usize];
+        let Some(disk) = disk else { return std::future::pending().await };
         let KeyRequest { slots, mut readers } = decode(&body).unwrap();
         readers.insert(BUILD);
         let public = PublicKey(Hash::of(&encode(&(group, disk, slots, &readers))).0);
@@ -50,16 +60,10 @@ fn keys(log: &Catalog, slot: Slot) -> Vec<PublicKey> {
 
 #[tokio::test]
 async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader() {
-    let (mut cluster, ports) = (Cluster::new(), [Port::reserve(), Port::reserve()]);
-    let groups = (0..).zip(&ports).map(|(id, port)| Group {
-        id: GroupId(id),
-        weight: Default::default(),
-        addresses: vec![port.address.clone()],
-    });
+    let (mut cluster, port, disks) = (Cluster::new(), Port::reserve(), watch::Sender::new([None, Some(0)]));
     cluster.is_configured = true;
-    cluster.groups = groups.collect();
-    let frozen = transport::listen(&ports[0].address).await.unwrap();
-    let second = start_group(&cluster, &ports[1], 1, 0);
+    cluster.groups = [0, 1].map(|id| Group { id: GroupId(id), addresses: vec![port.address.clone()] }).into();
+    let _node = start_node_with(&cluster, &port, disks.subscribe());
     let mut cluster = cluster.started();
     let (ledger, now, tomorrow) = (cluster.ledger(), Slot::at(START), Slot::at(START + 86_400));
 
@@ -75,14 +79,13 @@ async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader()
     cluster.log(&ledger, |log| keys(log, now).len() == 1 && keys(log, tomorrow).len() == 1).await;
     cluster.is_waiting_for("group 0 has given no usable key").await;
 
-    drop(frozen);
-    let first = start_group(&cluster, &ports[0], 0, 0);
+    disks.send_replace([Some(0), Some(0)]);
     let (log, _) =
         cluster.log(&ledger, |log| keys(log, now).len() == 2 && keys(log, tomorrow).len() == 2).await;
     let before = keys(&log, now);
     eventually("nothing amiss", async || cluster.status(0).await.filter(|s| s.waiting_for.is_none())).await;
 
-    drop(first);
+    disks.send_replace([None, Some(0)]);
     let leader = cluster.leader().await;
     cluster.replicas[leader] = None;
     let model = Entry::Model(Model { version: 1, files: Default::default() });
@@ -93,8 +96,7 @@ async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader()
     assert_eq!(keys(&with_model, now), before, "a silent group keeps its key");
     assert_eq!(with_model.entries().len(), log.entries().len() + 3, "the model, and an offer for each day");
 
-    drop(second);
-    let _second = start_group(&cluster, &ports[1], 1, 1);
+    disks.send_replace([None, Some(1)]);
     cluster.log(&ledger, |log| keys(log, now).len() == 2 && keys(log, now)[1] != before[1]).await;
 
     cluster.set_clock(START + 86_400, 1.0);
@@ -127,8 +129,8 @@ async fn a_leader_whose_token_a_group_refuses_passes_the_lead_on() {
 async fn while_tomorrow_has_no_offer_the_leader_says_why_its_group_gives_no_key() {
     let (mut cluster, port) = (Cluster::new(), Port::reserve());
     cluster.is_configured = true;
-    cluster.groups = vec![Group { id: GroupId(0), weight: None, addresses: vec![port.address.clone()] }];
-    let (group, cluster) = (start_group(&cluster, &port, 0, 0), cluster.started());
+    cluster.groups = vec![Group { id: GroupId(0), addresses: vec![port.address.clone()] }];
+    let (group, cluster) = (start_node(&cluster, &port), cluster.started());
     publish_the_build(&cluster).await;
     cluster.log(&cluster.ledger(), |log| keys(log, Slot::at(START).plus(24)).len() == 1).await;
 
@@ -161,12 +163,12 @@ async fn publish_the_build(cluster: &Cluster) {
 /// Each replica reaches the group at an address of its own. At the leader's it finds `instead`.
 async fn assert_offers_go_on(instead: impl FnOnce(&Port, transport::Identity) -> Option<Process>) {
     let (mut cluster, ports) = (Cluster::new(), [(); 3].map(|()| Port::reserve()));
-    let mut ways = ports.each_ref().map(|port| Some(start_group(&cluster, port, 0, 0)));
+    let mut ways = ports.each_ref().map(|port| Some(start_node(&cluster, port)));
     (0..4).for_each(|n| cluster.start_witness(n));
+    cluster.is_configured = true;
+    cluster.groups = vec![Group { id: GroupId(0), addresses: vec!["node:1".into()] }];
     for (n, port) in ports.iter().enumerate() {
-        let addresses = vec![port.address.clone()];
-        cluster.is_configured = true;
-        cluster.groups = vec![Group { id: GroupId(0), weight: Default::default(), addresses }];
+        cluster.dial.insert("node:1".into(), port.address.clone());
         cluster.start_replica(n);
     }
     let leader = cluster.leader().await;

@@ -9,19 +9,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use configuration::Document;
-use ledger::{Config, Group, Status};
+use configuration::{Document, Triple};
+use ledger::{Config, Group, Machine, ReplicaStatus, Role, Status};
 use ledger_client::Ledger;
 use platform::{ClockPlan, Seed};
 use protocol::{Build, Catalog, Entry, Hash, Trust};
 use register::{Keepers, Message, Name, Outcome, Owner, Request};
-use replica::{Machine, Role};
 use tee_emulator::Vendor;
 use tempfile::TempDir;
 use tlog::{Policy, Signer, Witnessed};
 use tokio::{net::TcpSocket, runtime::Runtime, time::sleep};
 use transport::{Client, Identity, Method, Party, PlainText, Response, RoleToken, StatusCode};
-use witness_client::{Keeper, LogKey, Seat, Witness};
+use witness_client::{LogKey, Witness};
 
 /// Far longer than anything should take.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -43,7 +42,8 @@ pub struct Cluster {
     /// The operator's.
     pub token: RoleToken,
     pub groups: Vec<Group>,
-    /// Whether it logs a configuration of those. If not, the log holds only what a test appends.
+    pub dial: BTreeMap<String, String>,
+    /// Whether it logs a configuration with those shards, and a node at each address of the first. If not, the log holds only what a test appends.
     pub is_configured: bool,
     pub replicas: [Option<Process>; 3],
     pub witnesses: [Option<Process>; 4],
@@ -105,6 +105,7 @@ impl Cluster {
             vendor,
             token: RoleToken::generate(),
             groups: Vec::new(),
+            dial: BTreeMap::new(),
             is_configured: false,
             replicas: Default::default(),
             witnesses: Default::default(),
@@ -135,25 +136,16 @@ impl Cluster {
     pub fn config(&self, n: usize) -> Config {
         let machine =
             |(n, port): (_, &Port)| Machine { name: format!("ledger-{n}"), address: port.address.clone() };
-        let group = |it: &Group| {
-            (
-                it.id,
-                configuration::Group {
-                    weight: it.weight.unwrap_or_default(),
-                    hosts: it.addresses.clone(),
-                    ..Default::default()
-                },
-            )
-        };
+        let node = |host: &String| configuration::Node { machine: host.clone(), host: host.clone(), partials: String::new() };
+        let triple = |it: &Group| (it.id, Triple { nodes: (1..).zip(it.addresses.iter().map(node)).collect() });
         Config {
-            dial: Default::default(),
+            dial: self.dial.clone(),
             machine: format!("ledger-{n}"),
             folder: self.path(&format!("disks/{n}")),
             listen: self.ports[n].address.clone(),
             listen_peers: self.peer_ports[n].address.clone(),
             clock_plan: Some(self.path("clock")),
             probe_hour_ms: None,
-            checkpoint_every_bytes: None,
             token: self.token.for_role(Party::Ledger),
             callers: self.token.callers_of(Party::Ledger),
             log_seed: Seed::from([9; 32]),
@@ -166,15 +158,11 @@ impl Cluster {
             trust: self.trust.clone(),
             trial_endorsers: Vec::new(),
             first_config: self.is_configured.then(|| Document {
-                groups: self.groups.iter().map(group).collect(),
+                groups: self.groups.iter().map(|it| (it.id, Default::default())).collect(),
+ triples: self.groups.first().map(triple).into_iter().collect(),
                 endorsers: endorsing::policy_of(&endorsers()),
                 ..Document::default()
             }),
-            tokens: None,
-            gateway: None,
-            gateway_replaces: None,
-            endorsers: None,
-            powers: None,
         }
     }
 
@@ -293,7 +281,7 @@ impl Cluster {
     pub async fn leave_only_the_first_replica(&mut self) {
         self.leader().await;
         self.replicas[1..].fill_with(|| None);
-        let holds = |it: replica::Status| (it.role == Role::Leader && it.in_touch).then_some(());
+        let holds = |it: ReplicaStatus| (it.role == Role::Leader && it.in_touch).then_some(());
         eventually("its lead", async || holds(self.status(0).await?.replica)).await;
     }
 
@@ -409,19 +397,6 @@ impl Cluster {
             .client()
             .with_token(LogKey::new(&[9; 32].into()).token_for(&witnesses[n], PlainText::Refused));
         Witness::new(client, &self.witness_ports[n].address, witnesses[n].clone(), log)
-    }
-
-    /// The keeper in the process of witness `n`, as release 0.1 calls it.
-    pub fn keeper(&self, n: usize) -> Keeper {
-        let Policy { log, witnesses, .. } = self.trust.ledger.clone();
-        let seat = Seat { key: witnesses[n].clone(), address: self.witness_ports[n].address.clone() };
-        Keeper::new(
-            self.witness_identity(n)
-                .client()
-                .with_token(LogKey::new(&[9; 32].into()).token_for(&seat.key, PlainText::Refused)),
-            &seat,
-            log,
-        )
     }
 
     fn witness_addresses(&self) -> BTreeMap<String, String> {

@@ -3,7 +3,7 @@
 use axum::{Router, extract::Path, routing::get};
 use ledger::Group;
 use protocol::{GroupId, encode, service::LOG_PATH};
-use replica::Role;
+use ledger::Role;
 
 use crate::rig::{Cluster, Port, Process, entries, eventually};
 
@@ -24,7 +24,7 @@ async fn the_leader_names_a_keeper_that_takes_no_entries_though_the_other_three_
 async fn lost_entries_come_from_any_aggregator_though_the_first_has_an_empty_disk() {
     let (mut cluster, ports) = (Cluster::new(), [Port::reserve(), Port::reserve()]);
     let addresses = ports.iter().map(|port| port.address.clone()).collect();
-    cluster.groups = vec![Group { id: GroupId(0), weight: None, addresses }];
+    cluster.groups = vec![Group { id: GroupId(0), addresses }];
     let _aggregators = [(0, &ports[0]), (3, &ports[1])].map(|(held, port)| {
         let page = async move |Path(from): Path<u32>| {
             encode(&Vec::from_iter(entries(from..held).iter().map(encode)))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledger_client::{Ledger, Visibility};
-use replica::Role;
+use ledger::Role;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,

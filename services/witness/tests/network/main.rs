@@ -2,9 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
-mod entries;
 mod protocol;
 mod restarts;
 mod rig;
 mod strangers;
-mod watermarks;

@@ -18,7 +18,7 @@ use tlog::Policy;
 use tokio::{net::TcpListener, task::JoinHandle};
 use transport::{Bytes, Client, HeaderMap, Method, PlainText, StatusCode};
 use witness::Config;
-use witness_client::{Cosignature, Error, Keeper, LogKey, Seat, Witness};
+use witness_client::{Cosignature, Error, LogKey, Witness};
 
 use crate::common::{Branch, LOG_SEED, log, policy, signer};
 
@@ -132,16 +132,6 @@ impl Rig {
         let client =
             Client::plain().with_token(log_key().token_for(&signer(index).vkey(), PlainText::Tolerated));
         Witness::new(client, &self.address(index), signer(index).vkey(), log().vkey())
-    }
-
-    /// The keeper in that witness's process.
-    pub fn keeper(&self, index: usize) -> Keeper {
-        let seat = Seat { key: signer(index).vkey(), address: self.address(index) };
-        Keeper::new(
-            Client::plain().with_token(log_key().token_for(&seat.key, PlainText::Tolerated)),
-            &seat,
-            log().vkey(),
-        )
     }
 
     pub async fn cosign(&self, index: usize, branch: &Branch, size: u64) -> Result<Cosignature, Error> {

@@ -9,11 +9,11 @@ use tokio::{
     task::JoinSet,
     time::timeout,
 };
-use transport::{Bytes, Client, Method, PlainText, StatusCode};
+use transport::{Client, Method};
 
 use crate::{
-    common::{Branch, signer},
-    rig::{DEADLINE, Rig, log_key, until},
+    common::Branch,
+    rig::{DEADLINE, Rig, until},
 };
 
 fn renewal(size: u64) -> String {
@@ -47,21 +47,6 @@ fn a_witness_cosigns_again_after_a_burst_of_probes_and_replays() {
     });
     runtime.shutdown_background();
     assert!(outcome.is_ok(), "the witness is stuck, though the stranger has left");
-}
-
-#[tokio::test]
-async fn pages_of_entries_are_only_for_the_log_and_its_token_for_this_witness() {
-    let rig = Rig::at(&Branch::main(), 5).await;
-    let anothers = Client::plain().with_token(log_key().token_for(&signer(1).vkey(), PlainText::Tolerated));
-    for client in [Client::plain(), anothers] {
-        for (method, path) in
-            [(Method::POST, "/add-entries"), (Method::GET, "/entries/0"), (Method::POST, "/promise")]
-        {
-            let answer = client.call(method, &address(&rig), path, Bytes::new(), DEADLINE).await.unwrap();
-            assert_eq!(answer.status, StatusCode::UNAUTHORIZED, "{path}");
-        }
-    }
-    assert!(rig.keeper(0).entries(0).await.is_ok());
 }
 
 #[test]

@@ -22,17 +22,12 @@ use crate::{
 const MADE_IN: &str = "/tmp/tally-fixture";
 pub const PHONES: [&str; 4] = ["waiting", "pending", "unconfirmed", "opted-out"];
 
-/// Its clock stands still, at 10:30 UTC on 7 January 2026.
+/// Its clock stands still.
 pub struct Fixture {
     pub site: Site,
 }
 
-/// Runs `test` on a new copy of what release 0.1 stored, with nothing started yet.
-pub fn with_fixture(test: impl FnOnce(&Fixture)) {
-    with_archive("0.1.tar.xz", None, test);
-}
-
-/// The same for any `archive`, or for one `part` of it.
+/// Runs `test` on a new copy of an `archive`, or of one `part` of it, with nothing started yet.
 ///
 /// The addresses are in its certificates and its ledger. So that copies can run side by side, the calling test runs
 /// itself again in a network namespace of its own.
@@ -85,19 +80,6 @@ impl Fixture {
         Self { site }
     }
 
-    /// Copies the stopped deployment, and what was kept beside it, to where a fixture's `part` is made.
-    pub fn freeze_as(&self, part: &str) {
-        let (folder, made_in) = (self.site.folder.path(), format!("{MADE_IN}/{part}"));
-        fs::create_dir(&made_in).unwrap();
-        let mut copy = Command::new("cp");
-        run(copy.args(["-a", "clock.json", "seen", "tokens", "tally-local", &made_in]).current_dir(folder));
-        for path in paths_in(Path::new(&made_in)) {
-            if path.extension().is_some_and(|it| it == "toml" || it == "json") {
-                replace_in(&path, folder.to_str().unwrap(), &made_in);
-            }
-        }
-    }
-
     /// What that release said before it was stopped, by the name of its file in `seen/`.
     pub fn seen(&self, name: &str) -> Value {
         serde_json::from_slice(&fs::read(self.site.path("seen").join(name)).unwrap()).unwrap()
@@ -126,6 +108,13 @@ impl Fixture {
 
     pub fn set_clock(&self, time: u64, speed: f64) {
         ClockPlan::starting_now(time, speed).write(self.site.path("clock.json")).unwrap();
+    }
+
+    /// Lets the phone of that name fetch the tokens of `account`.
+    pub fn give_credential(&self, phone: &str, account: &str) {
+        let credential = self.site.ok(&format!("credential {account}"));
+        fs::create_dir_all(self.site.path("phones")).unwrap();
+        fs::write(self.site.path(&format!("phones/{phone}.credential")), credential).unwrap();
     }
 
     /// Has a phone do a task of `tools/upgrade/phones.py` with today's SDK, by the deployment's clock.
@@ -186,7 +175,7 @@ fn vouch_for_state(path: &Path) {
 }
 
 /// Files and folders, at any depth. A running server may remove some meanwhile.
-fn paths_in(folder: &Path) -> Vec<PathBuf> {
+pub fn paths_in(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     paths.flat_map(|path| [paths_in(&path), vec![path]].concat()).collect()
 }

@@ -1,19 +1,18 @@
-//! Today's programs open the deployments that commit 0a02a54c stored, on each core, and lose nothing.
+//! Today's programs open the nodes that commit 0a02a54c stored, and lose nothing.
 
 use std::fs;
 
 use configuration::Configuration;
 
-use super::{CROWD, DAY, HOUR, fields, fixture::with_archive, uploads_closed};
+use super::{CROWD, DAY, HOUR, assert_the_log_is_kept, fixture::with_archive, uploads_closed};
 use crate::site::eventually;
 
-fn assert_it_opens_whole(core: &str) {
-    with_archive("deployments-format-2.tar.xz", Some(core), |old| {
+#[test]
+fn nodes_open_whole() {
+    with_archive("deployments-format-2.tar.xz", Some("segments"), |old| {
         let (_up, site, today) = (old.site.up(), &old.site, old.now() / DAY * DAY);
         eventually(|| site.run("status"));
-        let logs = [old.seen("entries.json"), old.json("audit entries")];
-        let [before, now] = logs.map(|log| fields(&log["entries"], &["/id", "/no_effect"]));
-        assert_eq!(now[..before.len()], before);
+assert_the_log_is_kept(old);
         let configs = [old.seen("config.json"), old.json("config show")];
         let [before, now] = configs.map(|it| serde_json::from_value::<Configuration>(it).unwrap());
         assert_eq!(now, before);
@@ -40,14 +39,4 @@ fn assert_it_opens_whole(core: &str) {
         assert_eq!(uploads_closed(old), 3 * CROWD);
         old.assert_nothing_is_set_aside();
     });
-}
-
-#[test]
-fn groups_that_run_raft_open_whole() {
-    assert_it_opens_whole("raft");
-}
-
-#[test]
-fn nodes_open_whole() {
-    assert_it_opens_whole("segments");
 }

@@ -1,26 +1,22 @@
-//! Today's programs open what earlier releases stored, and lose none of it. The tests in this file are of release 0.1.
+//! Today's programs open what earlier releases stored, and lose none of it. The tests in this file are of release 0.1's phones.
 #![cfg(target_arch = "x86_64")]
 
 mod at_259f7c71;
-mod bridge;
-mod crowd;
-mod directory;
+mod bridged;
 pub mod fixture;
 mod format_2;
-mod settings;
-mod to_nodes;
+mod refused;
 mod to_tls;
 
 use std::fs;
 
-use deployment::{Binaries, Cluster, Node, Role};
-use fixture::{Fixture, PHONES, with_fixture};
+use fixture::{Fixture, PHONES, with_archive};
 use protocol::{Closing, Entry};
 use serde_json::{Value, json};
 
 use crate::{
     running::{fetch, persist},
-    site::{Site, TALLY, eventually},
+    site::{Site},
 };
 
 const HOUR: u64 = 3600;
@@ -35,24 +31,24 @@ fn the_programs_do_not_pass_for_that_release() {
     assert_ne!(version, "tally 0.1.0\n");
 }
 
-#[test]
-fn the_log_the_releases_and_the_budgets_are_as_they_were() {
-    with_fixture(|old| {
-        let _up = old.site.up();
-        assert_the_log_the_releases_and_the_budgets_are_kept(old);
-    });
+fn assert_the_log_is_kept(old: &Fixture) {
+    let logs = [old.seen("entries.json"), old.json("audit entries")];
+    let [before, now] = logs.map(|log| fields(&log["entries"], &["/id", "/no_effect"]));
+    assert_eq!(now[..before.len()], before);
 }
 
-fn assert_the_log_the_releases_and_the_budgets_are_kept(old: &Fixture) {
-    let (before, now) = (old.seen("entries.json"), old.json("audit entries"));
-    let [before, now] = [before, now].map(|log| fields(&log["entries"], &["/id", "/no_effect"]));
-    assert_eq!(now[..before.len()], before);
-
-    for (job, number) in [("daily", 1), ("daily", 2), ("ended", 1), ("retired", 1)] {
-        let (get, file) = (format!("release get {job} {number}"), format!("seen/{job}-{number}.raw"));
-        let [before, now] = [old.seen(&format!("{job}-{number}.json")), old.read(&get)]
-            .map(|release| fields(&release["rows"], &["/labels/0/name", "/estimates/0/value"]));
-        assert_eq!(now, before, "{get}");
+fn assert_the_releases_and_the_budgets_are_kept(old: &Fixture) {
+    let names = fs::read_dir(old.site.path("seen")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let releases = Vec::from_iter(names.filter_map(|name| Some(name.strip_suffix(".raw")?.to_owned())));
+    assert!(releases.len() >= 2);
+    for release in releases {
+        let (get, file) = (format!("release get {}", release.replace('-', " ")), format!("seen/{release}.raw"));
+        let now = old.read(&get);
+        if old.site.path(&format!("seen/{release}.json")).exists() {
+            let [before, now] = [old.seen(&format!("{release}.json")), now]
+                .map(|release| fields(&release["rows"], &["/labels/0/name", "/estimates/0/value"]));
+            assert_eq!(now, before, "{get}");
+        }
         let (raw, _) = old.site.output(&format!("{get} --format raw --token {}", old.token("kept")));
         assert!(raw == fs::read(old.site.path(&file)).unwrap(), "{get} has other bytes");
         old.site.ok(&format!("audit release {file}"));
@@ -63,90 +59,9 @@ fn assert_the_log_the_releases_and_the_budgets_are_kept(old: &Fixture) {
     old.assert_nothing_is_set_aside();
 }
 
-/// No front or group runs, so nobody could give a blob back.
-#[test]
-fn the_ledgers_import_is_whole_though_it_is_killed_ever_later_until_it_is_done() {
-    with_fixture(|old| {
-        let (deployment, runtime) = (old.site.deployment(), tokio::runtime::Runtime::new().unwrap());
-        let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
-        let ledgers = || cluster.with_role(Role::Ledger);
-        cluster.with_role(Role::Witness).for_each(|process| process.start().unwrap());
-        let mut life = std::time::Duration::from_millis(5);
-        while !ledgers().all(|process| process.data_folder().join("imported-from-0.1").exists()) {
-            assert!(life.as_secs() < 30, "the import never ends");
-            ledgers().for_each(|process| process.start().unwrap());
-            std::thread::sleep(life);
-            ledgers().for_each(|process| process.kill());
-            life += life / 8;
-        }
-        ledgers().for_each(|process| process.start().unwrap());
-
-        let ledger = deployment.ledger().unwrap();
-        let config = eventually(|| runtime.block_on(ledger.configuration()).map_err(|why| why.to_string()));
-        assert_eq!(Vec::from_iter(config.document.groups.values().map(|it| it.weight.get())), [20, 7, 50]);
-        let (trust, before) = (deployment.trust().unwrap(), old.seen("entries.json"));
-        let mut log = protocol::Catalog::new(trust.clone().into());
-        let follow = || runtime.block_on(ledger.follow(log.position().clone(), &trust.ledger));
-        log.advance(eventually(|| follow().map_err(|why| why.to_string())).0);
-        for (index, entry) in (0..).zip(before["entries"].as_array().unwrap()) {
-            assert_eq!(log.index_of(&entry["id"].as_str().unwrap().parse().unwrap()), Some(index));
-        }
-        let releases = log.jobs().values().flat_map(|job| job.releases.values());
-        assert!(releases.clone().count() >= 4);
-        for release in releases {
-            let read = || runtime.block_on(ledger.blob(ledger_client::Visibility::Private, &release.numbers));
-            assert!(eventually(|| read().map_err(|why| why.to_string())).is_some());
-        }
-    });
-}
-
-/// Nobody else is left to remember the log.
-#[test]
-fn each_witness_is_a_keeper_too_and_gives_an_empty_ledger_its_log() {
-    with_fixture(|old| {
-        let deployment = old.site.deployment();
-        let nodes = deployment.topology().unwrap().nodes();
-        let data = |node: &Node| deployment.machine(&node.machine).data(node.role);
-        let ledgers = nodes.iter().filter(|node| node.role == Role::Ledger);
-        ledgers.for_each(|node| fs::remove_dir_all(data(node)).unwrap());
-        let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
-        let needed = [Role::Witness, Role::Ledger].map(|role| cluster.with_role(role));
-        needed.into_iter().flatten().for_each(|process| process.start().unwrap());
-        directory::start_the_fronts_and_go_on(old, &cluster);
-
-        let (before, now) = (old.seen("entries.json"), old.json("audit entries"));
-        let [before, now] = [before, now].map(|log| fields(&log["entries"], &["/id"]));
-        assert_eq!(now[..before.len()], before);
-        old.assert_nothing_is_set_aside();
-    });
-}
-
-#[test]
-fn the_groups_the_schema_and_who_may_call_are_as_they_were() {
-    with_fixture(|old| {
-        let _up = old.site.up();
-        let terms = ["/id", "/build", "/state", "/weight"];
-        let groups = fields(&old.seen("groups.json"), &terms);
-        eventually(|| {
-            let now = fields(&old.json("group list"), &terms);
-            if now == groups { Ok(()) } else { Err(format!("{now:?}")) }
-        });
-
-        let call = |line: &str, token: &str| old.site.run(&format!("{line} --token {}", old.token(token)));
-        for token in ["kept", "granted"] {
-            assert!(eventually(|| call("schema show", token)).contains("name = \"added\""));
-        }
-        for token in ["gone", "first-reader", "first-engineer"] {
-            let complaint = call("job list", token).expect_err(token);
-            assert!(complaint.contains("token"), "{token}: {complaint}");
-        }
-        old.assert_nothing_is_set_aside();
-    });
-}
-
 #[test]
 fn phones_keep_their_warnings_their_history_and_their_users_choices() {
-    with_fixture(|old| {
+    with_archive("0.1.tar.xz", None, |old| {
         assert_phones_are_as_they_were(old, [1, 0, 0, 0]);
     });
 }
@@ -162,20 +77,12 @@ fn assert_phones_are_as_they_were(old: &Fixture, warnings: [u64; 4]) {
 
 #[test]
 fn phones_that_have_been_opened_once_keep_their_users_choices_though_their_state_is_then_damaged() {
-    with_fixture(|old| {
+    with_archive("0.1.tar.xz", None, |old| {
         for name in PHONES {
             old.phone(name, "look");
             fs::write(old.site.path(&format!("phones/{name}/state")), "damaged").unwrap();
             assert_eq!(old.phone(name, "look")["is_opted_out"], name == "opted-out", "{name}");
         }
-    });
-}
-
-#[test]
-fn phones_finish_their_day_and_the_week_counts_each_upload_once() {
-    with_fixture(|old| {
-        let _up = old.site.up();
-        finish_the_day_and_the_week(old);
     });
 }
 

@@ -3,9 +3,8 @@
 use deployment::{Binaries, Cluster, Role, Service, read_toml};
 use platform::FencingToken;
 use transport::{Bytes, Client, Method, PlainText, StatusCode};
-use witness_client::LogKey;
 
-use super::fixture::{Fixture, with_archive, with_fixture};
+use super::fixture::{Fixture, with_archive};
 use crate::{
     links::until_prometheus_scrapes_all_over_tls,
     monitoring::shell,
@@ -29,21 +28,18 @@ fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
     let registers = format!("/v1/registers?term={}", FencingToken::default());
     let refusals = || {
         let with = |token| Client::to(witness.public_key(), PlainText::Refused).with_token(token);
-        let logs_token = LogKey::new(&ledger.log_seed).token_for(witness, PlainText::Tolerated);
         let plain = Client::plain().with_token(deployment.operator_token().unwrap().for_metrics());
         [
             ask(plain.clone(), "ledger-1", "/metrics") == StatusCode::FORBIDDEN,
             ask(plain, witness.name(), "/metrics") == StatusCode::FORBIDDEN,
-            ask(with(logs_token), witness.name(), "/entries/0") == StatusCode::UNAUTHORIZED,
             ask(with(issuer.witnesses[witness.name()].token.clone()), witness.name(), &registers)
                 == StatusCode::UNAUTHORIZED,
         ]
     };
 
-    // This gives a folder of release 0.1 its files for probes.
     let up = site.up();
     assert!(eventually(|| site.run("status")).contains("without TLS"));
-    assert_eq!(refusals(), [false; 4]);
+    assert_eq!(refusals(), [false; 3]);
     drop(up);
     shell(site, "mkdir elsewhere; tar -C tally-local/machines --exclude=data -c . | tar -C elsewhere -x", "");
     let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
@@ -56,7 +52,7 @@ fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
     let rotated: issuer::Config = read_toml(&deployment.machine("issuer-1").config(Role::Issuer)).unwrap();
     assert!(issuer.old_tags_before.is_none() && rotated.old_tags_before.is_some());
     assert!(!eventually(|| site.run("status")).contains("without TLS"));
-    assert_eq!(refusals(), [true; 4]);
+    assert_eq!(refusals(), [true; 3]);
     runtime.block_on(until_prometheus_scrapes_all_over_tls(site));
 
     for role in ["witness", "issuer", "relay"] {
@@ -68,23 +64,13 @@ fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
 }
 
 #[test]
-fn from_release_0_1() {
-    with_fixture(assert_a_rotation_ends_plain_text);
-}
-
-#[test]
-fn from_format_2_with_raft() {
-    with_archive("deployments-format-2.tar.xz", Some("raft"), assert_a_rotation_ends_plain_text);
-}
-
-#[test]
 fn from_format_2_with_nodes() {
     with_archive("deployments-format-2.tar.xz", Some("segments"), assert_a_rotation_ends_plain_text);
 }
 
 #[test]
 fn op75_a_relay_whose_folder_was_handed_away_stops_no_rotation() {
-    with_archive("deployments-format-2.tar.xz", Some("raft"), |Fixture { site }| {
+    with_archive("deployments-format-2.tar.xz", Some("segments"), |Fixture { site }| {
         let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
         eventually(|| site.run("status"));
         shell(site, "mv tally-local/machines/relay-1 another-party", "");
