@@ -100,9 +100,9 @@ impl History {
             Entry::Config(version) if version.previous == Some(self.current.version) => {
                 (self.current.document, self.unreadable) = match self.open(key, version) {
                     Ok(document) => {
- let unbridged = document.require_bridged().err();
- (document, unbridged.map(Unreadable::from))
-}
+                        let unbridged = document.require_bridged().err();
+                        (document, unbridged.map(Unreadable::from))
+                    }
                     Err(why @ Unreadable::Newer(_)) => (Document::default(), Some(why)),
                     Err(why) => return self.unreadable = Some(why),
                 };

@@ -2,7 +2,7 @@
 
 use configuration::{
     Access, Change, Configuration, Document, FORMAT, Grant, History, Issuer, IssuerReport, Key, Refusal,
-    Role, Swap, TokenGrant, Unreadable, from_wire, to_wire,
+    Role, Swap, Unreadable, from_wire, to_wire,
 };
 use protocol::{
     Catalog, ConfigEntry, Day, Entry, Hash, IssuerKey, MAX_ENTRY_BYTES, RunLength, Trust, encode,

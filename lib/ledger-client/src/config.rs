@@ -56,7 +56,8 @@ impl Ledger {
 
     /// Some replica's copy, with no wait for the keepers. It may be old. Only the operator may ask.
     pub async fn held_configuration(&self) -> Result<Configuration, LedgerError> {
-        let held: Configuration = from_wire(&self.confirmed(Method::GET, "/v1/config/held", Vec::new()).await?)?;
+        let held: Configuration =
+            from_wire(&self.confirmed(Method::GET, "/v1/config/held", Vec::new()).await?)?;
         held.document.require_bridged().map_err(Unreadable::from)?;
         Ok(held)
     }
@@ -97,6 +98,9 @@ mod tests {
         reading.configuration.document.groups.entry(protocol::GroupId(0)).or_default();
         Reading::decode(&to_wire(&reading)).unwrap();
         reading.configuration.document.groups.values_mut().for_each(|it| it.hosts.push("replica:1".into()));
-        assert!(matches!(Reading::decode(&to_wire(&reading)), Err(LedgerError::Unreadable(Unreadable::Older(_)))));
+        assert!(matches!(
+            Reading::decode(&to_wire(&reading)),
+            Err(LedgerError::Unreadable(Unreadable::Older(_)))
+        ));
     }
 }

@@ -21,7 +21,7 @@ use transport::{PlainText, Problem, StatusCode, read_body};
 
 use crate::{
     Ancestry, Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine,
-    Message, Name, Owner, ProcessId, PublicKey, Request, Seat, Status,
+    Message, Owner, ProcessId, PublicKey, Request, Seat, Status,
     client::PATH,
     link::{LinkKey, MAC_HEADER, Sender},
     wire::MAX_MESSAGE_BYTES,

@@ -1,11 +1,6 @@
 //! What a keeper is given by the process that it runs in, which may be a witness's. Neither knows more of the other.
 
-use std::{
-    collections::BTreeMap,
-    fmt::Display,
-    path::PathBuf,
-    time::Duration,
-};
+use std::{collections::BTreeMap, fmt::Display, path::PathBuf, time::Duration};
 
 use axum::Router;
 use platform::Seed;

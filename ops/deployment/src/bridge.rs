@@ -17,9 +17,10 @@ const WITH_OLD_SETTINGS: [Role; 4] = [Role::Witness, Role::Ledger, Role::Front, 
 pub fn require_bridged(role: Role, path: &Path) -> Result<(), NeedsBridge> {
     require_new_settings(role, path)?;
     match (role == Role::Ledger).then(|| read_toml::<ledger::Config>(path)) {
-        Some(Ok(config)) => {
-            ledger::require_bridged(&ledger::Config { folder: path.with_file_name("").join(&config.folder), ..config })
-        }
+        Some(Ok(config)) => ledger::require_bridged(&ledger::Config {
+            folder: path.with_file_name("").join(&config.folder),
+            ..config
+        }),
         _ => Ok(()),
     }
 }
@@ -67,16 +68,22 @@ fn require_new_settings(role: Role, path: &Path) -> Result<(), NeedsBridge> {
         Some(format!("has `{name}`, a setting of release 0.1"))
     };
     let fault = match role {
-        Role::Ledger => {
-            any_of(&["powers", "endorsers", "tokens", "gateway", "gateway_replaces", "checkpoint_every_bytes"])
-        }
+        Role::Ledger => any_of(&[
+            "powers",
+            "endorsers",
+            "tokens",
+            "gateway",
+            "gateway_replaces",
+            "checkpoint_every_bytes",
+        ]),
         Role::Front => {
             any_of(&["powers", "endorsers", "grants", "oidc", "schema", "behind_relay", "relay_tokens"])
         }
         Role::Relay => any_of(&["token"]),
         // Only release 0.1's ledger left entries in that file, and the bridge's first step gives the key.
         Role::Witness => {
-            let entries = text(&settings, "folder").map(|it| path.with_file_name("").join(it).join("entries"));
+            let entries =
+                text(&settings, "folder").map(|it| path.with_file_name("").join(it).join("entries"));
             let has_entries = entries.and_then(|it| it.metadata().ok()).is_some_and(|it| it.len() > 0);
             (has_entries && !settings.contains_key("segments_key")).then(|| "is from release 0.1".to_owned())
         }

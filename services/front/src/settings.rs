@@ -9,10 +9,7 @@ use std::{
 use configuration::{Access, Configuration, OidcConfig};
 use ledger_client::{Ledger, LedgerError, Reading};
 use protocol::Endorsers;
-use tokio::{
-    sync::watch,
-    time::timeout,
-};
+use tokio::{sync::watch, time::timeout};
 
 use crate::{Config, mirror::Mirror};
 
@@ -122,8 +119,9 @@ impl Settings {
     /// For the status.
     pub fn problem(&self) -> Option<&'static str> {
         let config = self.current();
-        (config.exists() && config.document.fronts.is_none())
-            .then_some("the configuration does not say whom it heeds; give it [fronts], by `tally config apply`")
+        (config.exists() && config.document.fronts.is_none()).then_some(
+            "the configuration does not say whom it heeds; give it [fronts], by `tally config apply`",
+        )
     }
 }
 

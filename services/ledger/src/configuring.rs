@@ -50,7 +50,10 @@ pub(crate) async fn held(node: Shared) -> Result<Vec<u8>, Problem> {
 pub(crate) async fn swap(node: Shared, body: Body) -> Result<Vec<u8>, Problem> {
     let swap: Swap = parse(body).await?;
     if swap.document.require_bridged().is_err() {
-        return Err(Problem::bad_request("malformed", "no group may have `hosts`, and `imported` must be empty"));
+        return Err(Problem::bad_request(
+            "malformed",
+            "no group may have `hosts`, and `imported` must be empty",
+        ));
     }
     let Configuration { version, document, .. } = confirmed(&node).await?;
     let changes_nothing =

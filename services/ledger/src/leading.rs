@@ -242,8 +242,13 @@ impl Leading {
 async fn wait_for_every_proposer(node: &Node) {
     while node.read_copy(|state| state.head.serial == 0) {
         let heard = node.heard_peers();
-        let Some(silent) = node.peers.iter().find(|peer| heard.iter().all(|it| it.rank != peer.rank)) else { return };
-        node.explain(Obstacle::Waiting(format!("the ledger's first start needs all its machines: start {}", silent.name)));
+        let Some(silent) = node.peers.iter().find(|peer| heard.iter().all(|it| it.rank != peer.rank)) else {
+            return;
+        };
+        node.explain(Obstacle::Waiting(format!(
+            "the ledger's first start needs all its machines: start {}",
+            silent.name
+        )));
         sleep(ASK_AGAIN_AFTER).await;
     }
 }

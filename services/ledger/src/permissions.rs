@@ -14,10 +14,15 @@ pub(crate) fn may_append(caller: Party, entry: &[u8]) -> bool {
         Ok(Entry::Config(_)) => false,
         _ if caller == Party::Operator => true,
         Ok(Entry::Build(_) | Entry::Model(_) | Entry::Endorsement(_)) => caller == Party::Front,
-        Ok(Entry::Close(_) | Entry::Release(_) | Entry::Nonce(_)) => {
-            caller == Party::Aggregator
-        }
-        Ok(Entry::Chip(_) | Entry::Job(_) | Entry::Key(_) | Entry::Offer(_) | Entry::Watermark(_) | Entry::Withdrawal(_))
+        Ok(Entry::Close(_) | Entry::Release(_) | Entry::Nonce(_)) => caller == Party::Aggregator,
+        Ok(
+            Entry::Chip(_)
+            | Entry::Job(_)
+            | Entry::Key(_)
+            | Entry::Offer(_)
+            | Entry::Watermark(_)
+            | Entry::Withdrawal(_),
+        )
         | Err(_) => false,
     }
 }

@@ -12,9 +12,8 @@ use protocol::{Closing, Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ReplicaStatus, Role,
-    election::Standing, fitness::fault, node::Node, retired_on_offer, settled_lineup, slots_ahead,
-    state::State,
+    ReplicaStatus, Role, election::Standing, fitness::fault, node::Node, retired_on_offer, settled_lineup,
+    slots_ahead, state::State,
 };
 
 const REFILLING: &str =

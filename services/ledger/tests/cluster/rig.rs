@@ -136,8 +136,13 @@ impl Cluster {
     pub fn config(&self, n: usize) -> Config {
         let machine =
             |(n, port): (_, &Port)| Machine { name: format!("ledger-{n}"), address: port.address.clone() };
-        let node = |host: &String| configuration::Node { machine: host.clone(), host: host.clone(), partials: String::new() };
-        let triple = |it: &Group| (it.id, Triple { nodes: (1..).zip(it.addresses.iter().map(node)).collect() });
+        let node = |host: &String| configuration::Node {
+            machine: host.clone(),
+            host: host.clone(),
+            partials: String::new(),
+        };
+        let triple =
+            |it: &Group| (it.id, Triple { nodes: (1..).zip(it.addresses.iter().map(node)).collect() });
         Config {
             dial: self.dial.clone(),
             machine: format!("ledger-{n}"),
@@ -159,7 +164,7 @@ impl Cluster {
             trial_endorsers: Vec::new(),
             first_config: self.is_configured.then(|| Document {
                 groups: self.groups.iter().map(|it| (it.id, Default::default())).collect(),
- triples: self.groups.first().map(triple).into_iter().collect(),
+                triples: self.groups.first().map(triple).into_iter().collect(),
                 endorsers: endorsing::policy_of(&endorsers()),
                 ..Document::default()
             }),

@@ -2,8 +2,8 @@
 
 use axum::{Router, extract::Path, routing::get};
 use ledger::Group;
-use protocol::{GroupId, encode, service::LOG_PATH};
 use ledger::Role;
+use protocol::{GroupId, encode, service::LOG_PATH};
 
 use crate::rig::{Cluster, Port, Process, entries, eventually};
 

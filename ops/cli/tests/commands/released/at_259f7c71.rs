@@ -16,7 +16,7 @@ fn nodes_and_their_phones_open_whole() {
         let _up = old.site.up();
         eventually(|| old.site.run("status"));
         assert_the_log_is_kept(old);
-assert_the_releases_and_the_budgets_are_kept(old);
+        assert_the_releases_and_the_budgets_are_kept(old);
         let configs = [old.seen("config.json"), old.json("config show")];
         let [before, now] = configs.map(|it| serde_json::from_value::<Configuration>(it).unwrap());
         assert_eq!(now, before);

@@ -79,7 +79,10 @@ fn assert_it_opens_whole(old: &Fixture, revoked: &[&str]) {
     let number = |pointer| week.pointer(pointer).and_then(Value::as_f64).expect(pointer);
     let (estimate, noise) = (number("/rows/0/estimates/0/value"), number("/columns/0/standard_deviation"));
     // Noise fails this once in 500 million runs. Up to eight phones besides the crowd may have answered.
-    assert!((estimate - (CROWD + 4) as f64).abs() < 4.0 + 6.0 * noise && 16.0 * noise < CROWD as f64, "{week}");
+    assert!(
+        (estimate - (CROWD + 4) as f64).abs() < 4.0 + 6.0 * noise && 16.0 * noise < CROWD as f64,
+        "{week}"
+    );
     assert_eq!(uploads_closed(old), old.seen("uploads.json").as_u64().unwrap() + SDKS.len() as u64);
     old.assert_nothing_is_set_aside();
 }

@@ -12,7 +12,7 @@ fn nodes_open_whole() {
     with_archive("deployments-format-2.tar.xz", Some("segments"), |old| {
         let (_up, site, today) = (old.site.up(), &old.site, old.now() / DAY * DAY);
         eventually(|| site.run("status"));
-assert_the_log_is_kept(old);
+        assert_the_log_is_kept(old);
         let configs = [old.seen("config.json"), old.json("config show")];
         let [before, now] = configs.map(|it| serde_json::from_value::<Configuration>(it).unwrap());
         assert_eq!(now, before);

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 use crate::{
     running::{fetch, persist},
-    site::{Site},
+    site::Site,
 };
 
 const HOUR: u64 = 3600;
@@ -38,11 +38,13 @@ fn assert_the_log_is_kept(old: &Fixture) {
 }
 
 fn assert_the_releases_and_the_budgets_are_kept(old: &Fixture) {
-    let names = fs::read_dir(old.site.path("seen")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let names =
+        fs::read_dir(old.site.path("seen")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
     let releases = Vec::from_iter(names.filter_map(|name| Some(name.strip_suffix(".raw")?.to_owned())));
     assert!(releases.len() >= 2);
     for release in releases {
-        let (get, file) = (format!("release get {}", release.replace('-', " ")), format!("seen/{release}.raw"));
+        let (get, file) =
+            (format!("release get {}", release.replace('-', " ")), format!("seen/{release}.raw"));
         let now = old.read(&get);
         if old.site.path(&format!("seen/{release}.json")).exists() {
             let [before, now] = [old.seen(&format!("{release}.json")), now]

@@ -46,7 +46,9 @@ fn a_deployment_of_0a02a54c_on_raft() {
 
 #[test]
 fn a_deployment_of_259f7c71_on_raft() {
-    with_archive("259f7c71.tar.xz", Some("raft"), |old| assert_is_refused(old, &["aggregator-0-1", "ledger-1"]));
+    with_archive("259f7c71.tar.xz", Some("raft"), |old| {
+        assert_is_refused(old, &["aggregator-0-1", "ledger-1"])
+    });
 }
 
 #[test]
@@ -63,9 +65,11 @@ fn a_deployment_on_nodes_that_still_has_a_setting_of_release_0_1() {
 fn a_ledger_with_empty_disks_signs_nothing_once_its_keepers_show_it_a_raft_group() {
     with_archive("259f7c71.tar.xz", Some("raft"), |Fixture { site }| {
         let path = |machine: &str, file: &str| site.path(&format!("tally-local/machines/{machine}/{file}"));
-        let (ledgers, witnesses) = (["ledger-1", "ledger-2", "ledger-3"], [1, 2, 3, 4].map(|n| format!("witness-{n}")));
+        let (ledgers, witnesses) =
+            (["ledger-1", "ledger-2", "ledger-3"], [1, 2, 3, 4].map(|n| format!("witness-{n}")));
         ledgers.iter().for_each(|name| fs::remove_dir_all(path(name, "data")).unwrap());
-        let cosigned = || witnesses.each_ref().map(|name| fs::read(path(name, "data/witness/checkpoint")).unwrap());
+        let cosigned =
+            || witnesses.each_ref().map(|name| fs::read(path(name, "data/witness/checkpoint")).unwrap());
         let before = cosigned();
         let machines = ledgers.into_iter().chain(witnesses.iter().map(String::as_str));
         let running = Vec::from_iter(machines.map(|name| site.start(&run_line(name))));
@@ -93,7 +97,8 @@ fn assert_is_refused(Fixture { site }: &Fixture, machines: &[&str]) {
     for line in lines {
         let mut command = site.start(&line);
         let (status, said) = (command.ended(), command.output());
-        let has_the_way = ["commit 2163fe1d", "tally upgrade", "tally group remove", "tally migrate --finish"];
+        let has_the_way =
+            ["commit 2163fe1d", "tally upgrade", "tally group remove", "tally migrate --finish"];
         assert!(!status.success() && has_the_way.iter().all(|it| said.contains(it)), "tally {line}: {said}");
     }
     let after = contents(site);
@@ -109,7 +114,8 @@ fn run_line(machine: &str) -> String {
 /// Each file's hash, and when it or a folder last changed, which shows even a file that came and went.
 fn contents(site: &Site) -> BTreeMap<PathBuf, (Option<Hash>, SystemTime)> {
     let look = |path: PathBuf| {
-        let seen = (fs::read(&path).ok().map(|it| Hash::of(&it)), path.metadata().unwrap().modified().unwrap());
+        let seen =
+            (fs::read(&path).ok().map(|it| Hash::of(&it)), path.metadata().unwrap().modified().unwrap());
         (path, seen)
     };
     paths_in(site.folder.path()).into_iter().map(look).collect()
