@@ -14,7 +14,8 @@ impl Health for Node {
 
     fn measure(&self, metrics: &mut Metrics) {
         let status = Status::of(self);
-        let leads = status.replica.role == crate::Role::Leader && status.replica.in_touch && self.hears_a_majority();
+        let leads =
+            status.replica.role == crate::Role::Leader && status.replica.in_touch && self.hears_a_majority();
         metrics.gauge("replica_leader", "Whether it leads, and a quorum follows.", u64::from(leads));
         metrics.gauge("ledger_ballot", "Rises whenever a replica takes the log over.", status.replica.term);
         for (name, help, value) in status.clock.gauges() {
