@@ -57,7 +57,7 @@ impl Survey {
                 let (like, binary) = self.newest_serving_group().await?;
                 let (at, beside) =
                     if at.is_empty() { (like.addresses(), Some(like.id)) } else { (at.to_vec(), None) };
-                self.make_way_for_a_triple(&editing).await?;
+                self.make_way_for_a_triple().await?;
                 let id = self.claim_id(&editing, &at).await?;
                 self.have_first_shard_run(Hash::of(&binary)).await?;
                 platform::replace_file(self.unfinished_note(id), request.as_bytes())?;
@@ -142,7 +142,7 @@ impl Survey {
         if self.undrained_groups()?.is_empty()
             && let Some(last) = self.groups()?.pop()
         {
-            self.make_way_for_a_triple(&editing).await?;
+            self.make_way_for_a_triple().await?;
             let id = self.claim_id(&editing, &last.addresses()).await?;
             self.finish_adding(id)?;
             editing.add_group(id, last.weight, &last.addresses(), &binary, Some(last.id))?;
@@ -458,11 +458,8 @@ impl Survey {
 
     /// The last triple leaves its segments open when it is finished, and may then be stopped. A new one would wait for their stores,
     /// and lose its own first hours without them. The ledger seals them when the old one is removed.
-    async fn make_way_for_a_triple(&mut self, editing: &Editing) -> Result<()> {
+    async fn make_way_for_a_triple(&mut self) -> Result<()> {
         let triples = BTreeSet::from_iter(self.config.document.triples.keys().copied());
-        if triples.is_empty() {
-            return self.deployment.ready_keepers(editing).await;
-        }
         if triples.is_subset(&self.config.drained) {
             for group in triples {
                 ensure!(

@@ -30,6 +30,7 @@
 //! A [`Survey`] changes one that is running: it adds, drains and upgrades groups, and retires builds and models.
 
 mod authority;
+mod bridge;
 mod change;
 mod chips;
 mod cluster;
@@ -46,7 +47,6 @@ mod kernel;
 mod links;
 mod loopback;
 mod lost_releases;
-mod migrate;
 mod moves;
 mod node;
 mod outside_witness;
@@ -64,6 +64,7 @@ mod triples;
 mod update;
 
 pub use self::node::{Core, Node, Role, Service};
+pub use bridge::require_bridged;
 pub use chips::admit_chip;
 pub use cluster::Cluster;
 pub use files::read_toml;
@@ -73,7 +74,6 @@ pub use host::NODE_FILE;
 pub use init::{Dial, Link, Options, init};
 pub use kernel::Usage;
 pub use loopback::Loopback;
-pub use migrate::Task;
 pub use moves::{move_machine, require_known_moves, require_unmoved};
 pub use outside_witness::{
     join_as_witness, make_witness_key, plain_text_at_witnesses, stock_witnesses, witness_addresses,

@@ -7,7 +7,6 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use configuration::v0_1::{COPIES_PATH, DirectoryCopy};
 use futures_util::future::join_all;
 use platform::ClockReading;
 use protocol::{
@@ -29,7 +28,7 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, Deserialize)]
 pub struct NodeStatus {
     /// Of a ledger replica.
-    pub replica: Option<replica::Status>,
+    pub replica: Option<ledger::ReplicaStatus>,
     /// The entries that it knows to be witnessed.
     #[serde(alias = "size")]
     pub log_size: Option<u64>,
@@ -79,8 +78,6 @@ pub struct NodeStatus {
     pub moves: BTreeMap<String, String>,
     /// The log's size when a ledger replica last had nothing more to plan.
     pub planned_size: Option<u64>,
-    /// The key by which a keeper knows segments.
-    pub segments_key: Option<Hash>,
     /// What a witness or a keeper does with tokens that come without TLS.
     pub plain_text: Option<transport::PlainText>,
     /// Of a front.
@@ -129,7 +126,7 @@ pub struct Operator {
 impl NodeStatus {
     /// Whether it leads its replicas, and they still follow.
     pub fn is_leader(&self) -> bool {
-        self.replica.as_ref().is_some_and(|replica| replica.role == replica::Role::Leader && replica.in_touch)
+        self.replica.as_ref().is_some_and(|replica| replica.role == ledger::Role::Leader && replica.in_touch)
     }
 
     /// Whether an aggregator saves uploads, though its store may not be refilled yet.
@@ -139,11 +136,10 @@ impl NodeStatus {
 
     /// What it is waiting for, in words. `None` means that it is serving, and voting if it is a replica.
     pub fn waiting_for(&self) -> Option<&str> {
-        use replica::Role::{Learner, Starting};
         match &self.replica {
-            Some(replica::Status { waiting_for: Some(what), .. }) => Some(what),
-            Some(replica::Status { role: Starting | Learner, .. }) => Some("its vote"),
-            Some(replica::Status { in_touch: false, .. }) => Some("a leader with a quorum"),
+            Some(ledger::ReplicaStatus { waiting_for: Some(what), .. }) => Some(what),
+            Some(ledger::ReplicaStatus { role: ledger::Role::Starting, .. }) => Some("its vote"),
+            Some(ledger::ReplicaStatus { in_touch: false, .. }) => Some("a leader with a quorum"),
             _ if self.seat.is_some() => self.lacks.as_deref(),
             _ if self.witnessed_time.is_none_or(|time| time == 0) => Some("a witnessed checkpoint"),
             _ => self.lacks.as_deref(),
@@ -210,11 +206,6 @@ impl Operator {
         }
         entries.truncate(count);
         Ok(entries)
-    }
-
-    /// The copies of release 0.1's settings that the front `node` has on its disk.
-    pub async fn directory_copies(&self, node: &Node) -> Result<Vec<DirectoryCopy>> {
-        Ok(protocol::decode(&self.call(node, Method::GET, COPIES_PATH, COMMAND_TIMEOUT).await?)?)
     }
 
     /// Whether `node` is a relay whose status port has no TLS, as when another party runs it with no secret of ours. That port is

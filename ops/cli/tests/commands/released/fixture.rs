@@ -22,17 +22,12 @@ use crate::{
 const MADE_IN: &str = "/tmp/tally-fixture";
 pub const PHONES: [&str; 4] = ["waiting", "pending", "unconfirmed", "opted-out"];
 
-/// Its clock stands still, at 10:30 UTC on 7 January 2026.
+/// Its clock stands still.
 pub struct Fixture {
     pub site: Site,
 }
 
-/// Runs `test` on a new copy of what release 0.1 stored, with nothing started yet.
-pub fn with_fixture(test: impl FnOnce(&Fixture)) {
-    with_archive("0.1.tar.xz", None, test);
-}
-
-/// The same for any `archive`, or for one `part` of it.
+/// Runs `test` on a new copy of an `archive`, or of one `part` of it, with nothing started yet.
 ///
 /// The addresses are in its certificates and its ledger. So that copies can run side by side, the calling test runs
 /// itself again in a network namespace of its own.
@@ -115,6 +110,13 @@ impl Fixture {
         ClockPlan::starting_now(time, speed).write(self.site.path("clock.json")).unwrap();
     }
 
+    /// Lets the phone of that name fetch the tokens of `account`.
+    pub fn give_credential(&self, phone: &str, account: &str) {
+        let credential = self.site.ok(&format!("credential {account}"));
+        fs::create_dir_all(self.site.path("phones")).unwrap();
+        fs::write(self.site.path(&format!("phones/{phone}.credential")), credential).unwrap();
+    }
+
     /// Has a phone do a task of `tools/upgrade/phones.py` with today's SDK, by the deployment's clock.
     pub fn phone(&self, name: &str, task: &str) -> Value {
         self.phone_with(None, name, task)
@@ -173,7 +175,7 @@ fn vouch_for_state(path: &Path) {
 }
 
 /// Files and folders, at any depth. A running server may remove some meanwhile.
-fn paths_in(folder: &Path) -> Vec<PathBuf> {
+pub fn paths_in(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     paths.flat_map(|path| [paths_in(&path), vec![path]].concat()).collect()
 }

@@ -1,14 +1,16 @@
-//! Today's programs open what earlier releases stored, and lose none of it. The tests in this file are of release 0.1.
+//! Today's programs open what earlier releases stored, and lose none of it. The tests in this file are of release 0.1's phones.
 #![cfg(target_arch = "x86_64")]
 
 mod at_259f7c71;
+mod bridged;
 pub mod fixture;
 mod format_2;
+mod refused;
 mod to_tls;
 
 use std::fs;
 
-use fixture::{Fixture, PHONES, with_fixture};
+use fixture::{Fixture, PHONES, with_archive};
 use protocol::{Closing, Entry};
 use serde_json::{Value, json};
 
@@ -29,16 +31,26 @@ fn the_programs_do_not_pass_for_that_release() {
     assert_ne!(version, "tally 0.1.0\n");
 }
 
-fn assert_the_log_the_releases_and_the_budgets_are_kept(old: &Fixture) {
-    let (before, now) = (old.seen("entries.json"), old.json("audit entries"));
-    let [before, now] = [before, now].map(|log| fields(&log["entries"], &["/id", "/no_effect"]));
+fn assert_the_log_is_kept(old: &Fixture) {
+    let logs = [old.seen("entries.json"), old.json("audit entries")];
+    let [before, now] = logs.map(|log| fields(&log["entries"], &["/id", "/no_effect"]));
     assert_eq!(now[..before.len()], before);
+}
 
-    for (job, number) in [("daily", 1), ("daily", 2), ("ended", 1), ("retired", 1)] {
-        let (get, file) = (format!("release get {job} {number}"), format!("seen/{job}-{number}.raw"));
-        let [before, now] = [old.seen(&format!("{job}-{number}.json")), old.read(&get)]
-            .map(|release| fields(&release["rows"], &["/labels/0/name", "/estimates/0/value"]));
-        assert_eq!(now, before, "{get}");
+fn assert_the_releases_and_the_budgets_are_kept(old: &Fixture) {
+    let names =
+        fs::read_dir(old.site.path("seen")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let releases = Vec::from_iter(names.filter_map(|name| Some(name.strip_suffix(".raw")?.to_owned())));
+    assert!(releases.len() >= 2);
+    for release in releases {
+        let (get, file) =
+            (format!("release get {}", release.replace('-', " ")), format!("seen/{release}.raw"));
+        let now = old.read(&get);
+        if old.site.path(&format!("seen/{release}.json")).exists() {
+            let [before, now] = [old.seen(&format!("{release}.json")), now]
+                .map(|release| fields(&release["rows"], &["/labels/0/name", "/estimates/0/value"]));
+            assert_eq!(now, before, "{get}");
+        }
         let (raw, _) = old.site.output(&format!("{get} --format raw --token {}", old.token("kept")));
         assert!(raw == fs::read(old.site.path(&file)).unwrap(), "{get} has other bytes");
         old.site.ok(&format!("audit release {file}"));
@@ -51,7 +63,7 @@ fn assert_the_log_the_releases_and_the_budgets_are_kept(old: &Fixture) {
 
 #[test]
 fn phones_keep_their_warnings_their_history_and_their_users_choices() {
-    with_fixture(|old| {
+    with_archive("0.1.tar.xz", None, |old| {
         assert_phones_are_as_they_were(old, [1, 0, 0, 0]);
     });
 }
@@ -67,7 +79,7 @@ fn assert_phones_are_as_they_were(old: &Fixture, warnings: [u64; 4]) {
 
 #[test]
 fn phones_that_have_been_opened_once_keep_their_users_choices_though_their_state_is_then_damaged() {
-    with_fixture(|old| {
+    with_archive("0.1.tar.xz", None, |old| {
         for name in PHONES {
             old.phone(name, "look");
             fs::write(old.site.path(&format!("phones/{name}/state")), "damaged").unwrap();
