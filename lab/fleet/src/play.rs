@@ -8,10 +8,7 @@ use std::{
 
 use anyhow::Result;
 use front::api;
-use futures_util::{
-    FutureExt,
-    future::{try_join_all},
-};
+use futures_util::{FutureExt, future::try_join_all};
 use protocol::Slot;
 use tokio::{
     task::JoinSet,

@@ -1,6 +1,9 @@
 //! New keys that cannot be passed on, or committed.
 
-use std::{path::PathBuf, time::{Duration, Instant}};
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use axum::http::Request;

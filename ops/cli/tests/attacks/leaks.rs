@@ -153,7 +153,8 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     let reader = own_program(node, &operator.trust, operator.build.measurement);
     let entries = log.entries.iter().filter(|it| !matches!(decode(it), Err(_) | Ok(Entry::Nonce(_))));
     let disks = BTreeMap::from_iter(groups.iter().flat_map(Group::back_up).flatten());
-    let file_sizes = sorted(disks.iter().filter_map(|(path, bytes)| Some((files::label(path)?, bytes.len()))));
+    let file_sizes =
+        sorted(disks.iter().filter_map(|(path, bytes)| Some((files::label(path)?, bytes.len()))));
     groups.iter().for_each(Group::launch);
     groups.iter().for_each(Group::start);
     groups.iter().for_each(shows_the_count);
