@@ -8,34 +8,27 @@ use attest::{Hardware, Quote};
 use bytes::Bytes;
 use counting::{Block, Table, copy_cells};
 use protocol::{
-    AttestedRelease, Catalog, CheckedJob, Day, GroupId, Hash, Header, KeyTerms, Layout, PublicKey, Release,
-    Scheduled, Slot, Slots, UploadSecret, Verdict, decode, encode, service::Outcome,
+    AttestedRelease, Catalog, CheckedJob, Closing, Hash, Header, KeyTerms, Layout, PublicKey, Release,
+    Scheduled, Slot, Slots, UploadSecret, decode, encode, service::Outcome,
 };
 use zeroize::Zeroizing;
 
 use super::UploadKey;
 use crate::{
     Enclave, Host, Request,
-    api::{Ask, NODES, PartName, PartialId, Refusal, SealingKeyId, Setup},
+    api::{Ask, LOG, NODES, PartName, PartialId, Refusal, SealingKeyId, Setup, Uses},
+    checkpoint::Part,
     draft::{Draft, Drawn, reveal},
     log::Log,
     scratch::SealedScratch,
     seal::{Purpose, Secret, parse},
-    snapshot::Part,
     state::{Chunk, Records, State},
 };
-
-/// A whole enclave, with one state and one upload key.
-pub struct Opener {
-    enclave: Enclave,
-    key: PublicKey,
-    sealing_key: SealingKeyId,
-}
 
 /// One state, with no enclave around it, so that a run depends on nothing but its input.
 pub struct Counter(State);
 
-/// A snapshot: its mutable parts in the clear, and its chunks of ids as they are sealed.
+/// A checkpoint: its mutable parts in the clear, and its chunks of ids as they are sealed.
 #[derive(Clone)]
 pub struct Saved {
     pub parts: Vec<Vec<u8>>,
@@ -51,37 +44,7 @@ impl Host for Absent {
     }
 }
 
-impl Opener {
-    /// It has read `catalog`, has a fresh time, and holds the key with these `terms` and this `seed`.
-    pub fn new(hardware: Hardware, catalog: Catalog, terms: KeyTerms, seed: [u8; 32]) -> Self {
-        let setup = Setup { group: GroupId(0), keyring: None, chip_endorsements: Vec::new() };
-        let (enclave, _) = Enclave::start(hardware, setup).unwrap();
-        enclave.answer(Request::NewState(0), &mut Absent).unwrap();
-        enclave.change(0, |state| state.log = Log(Arc::new(catalog.into()))).unwrap();
-        let (key, day, secret) = (terms.public, terms.slots.start.day(), UploadSecret::new(&seed));
-        enclave.keyring().upload_keys.insert(key, Arc::new(UploadKey { terms, seed: seed.into(), secret }));
-        enclave.keyring().note_time(0, true);
-        let sealing_key = enclave.keyring().generate_sealing_key(day);
-        Self { enclave, key, sealing_key }
-    }
-
-    /// Opens, counts and answers a batch.
-    pub fn take(&self, batch: &[Bytes]) -> Vec<Outcome> {
-        let mut opened = self.enclave.open(0, &[self.key].into(), self.sealing_key, batch).unwrap();
-        let count = |command| Some(self.enclave.count(0, command).unwrap().0.verdicts);
-        let verdicts = opened.commands.iter().map(count).collect();
-        for (place, receipt) in self.enclave.write_receipts(&opened.receipt_keys, verdicts).unwrap() {
-            opened.outcomes[place] = Outcome::Receipt(receipt);
-        }
-        opened.outcomes
-    }
-
-    pub fn remembered_ids(&self) -> usize {
-        self.enclave.read(0, |state| state.ids.len()).unwrap()
-    }
-}
-
-/// A node's enclave, with one upload key.
+/// A whole enclave, with one upload key.
 pub struct Node {
     enclave: Enclave,
     terms: KeyTerms,
@@ -104,7 +67,8 @@ impl Host for Shelf {
 }
 
 impl Node {
-    /// As [`Opener::new`]. Its secrets follow from the `seed`, so that one node's sections open in the next.
+    /// It has read `catalog`, has a fresh time, and holds the key with these `terms`.
+    /// Its secrets follow from the `seed`, so that one node's sections open in the next.
     pub fn new(hardware: Hardware, catalog: Catalog, terms: KeyTerms, seed: [u8; 32]) -> Self {
         let setup = Setup { group: NODES, keyring: None, chip_endorsements: Vec::new() };
         let (enclave, _) = Enclave::start(hardware, setup).unwrap();
@@ -130,6 +94,16 @@ impl Node {
         Some((self.enclave.answer(request, &mut shelf).ok()?, shelf.0))
     }
 
+    /// Opens, answers and counts a batch. Returns each upload's outcome, and how many were counted.
+    pub fn take(&self, batch: &[Bytes]) -> (Vec<Outcome>, u64) {
+        let mut opened = self.enclave.open_sections(&[self.terms.public].into(), Slot(0), batch).unwrap();
+        for (place, receipts) in opened.sections.iter().flat_map(|section| &section.uploads) {
+            opened.outcomes[*place] = Outcome::Receipt(receipts.saved);
+        }
+        let sections = opened.sections.into_iter().map(|it| (it.header, it.sealed.unwrap())).collect();
+        (opened.outcomes, self.enclave.count_sections(LOG, sections).unwrap().first)
+    }
+
     /// A section with any `bytes` for its ids and records, as a broken chip could seal it.
     pub fn forge(&self, header: Header, bytes: &[u8]) -> Bytes {
         let (readers, bytes) = (self.terms.readers.clone(), Bytes::copy_from_slice(bytes));
@@ -138,7 +112,7 @@ impl Node {
     }
 }
 
-impl crate::snapshot::Parts for std::slice::Iter<'_, Vec<u8>> {
+impl crate::checkpoint::Parts for std::slice::Iter<'_, Vec<u8>> {
     fn next(&mut self) -> Result<Zeroizing<Vec<u8>>, Refusal> {
         Iterator::next(self).cloned().map(Zeroizing::new).ok_or(Refusal::because("no more"))
     }
@@ -156,18 +130,21 @@ impl Counter {
     /// Takes in the entries that are new, under a witnessed checkpoint.
     pub fn follow(&mut self, checkpoint: String, entries: &[Bytes]) {
         let new = entries[self.catalog().position().size() as usize..].to_vec();
-        self.0.follow(protocol::LogUpdate { checkpoint, size: entries.len() as u64, entries: new }).unwrap();
+        self.0
+            .log
+            .follow(protocol::LogUpdate { checkpoint, size: entries.len() as u64, entries: new })
+            .unwrap();
     }
 
-    /// `bytes` are ids and records, by turns, for a key that `reader` may read.
-    pub fn count(&mut self, header: Header, reader: Hash, bytes: Vec<u8>) -> Vec<Verdict> {
+    /// `bytes` are ids and records, by turns, for a key that `reader` may read. Returns whether they were taken.
+    pub fn count(&mut self, header: Header, reader: Hash, bytes: Vec<u8>) -> bool {
         let storage_secret = Secret::from(Hash::from(header.key).0);
         let records = Records { header, readers: [reader].into(), storage_secret, bytes: bytes.into() };
-        self.0.count(records, &mut Vec::new()).unwrap()
+        self.0.count_section(records, &mut Uses::default()).is_ok()
     }
 
-    pub fn close(&mut self, slots: Vec<(PublicKey, Slot)>, forget_before: Option<Day>) {
-        self.0.close(slots, forget_before);
+    pub fn close(&mut self, slots: Vec<(PublicKey, Slot)>) {
+        self.0.finish(slots);
     }
 
     pub fn save(&self) -> Saved {
@@ -201,8 +178,9 @@ impl Counter {
     }
 
     /// The release of what `keys` counted, if each gives `reader` its partial. `chunk` finds a sealed chunk of cells.
+    /// It passes for the checkpoint that their closes name.
     pub fn release(
-        &self,
+        &mut self,
         (job, slots): (&CheckedJob, Slots),
         keys: &[PublicKey],
         reader: Hash,
@@ -211,6 +189,11 @@ impl Counter {
     ) -> Option<Release> {
         let mut partials = Vec::new();
         for key in keys {
+            let mark_of = |slot| match self.catalog().closing(key, slot)? {
+                Closing::Frozen { mark, .. } => Some(mark),
+                _ => None,
+            };
+            self.0.mark = slots.iter().filter_map(mark_of).last();
             let partial =
                 self.0.partial(PartialId { key: *key, job: job.id(), slots }, reader).ok()?.to_bytes();
             if job.is_small() {

@@ -70,7 +70,7 @@ pub fn damaged(file: &[u8], damages: &[u8]) -> Vec<u8> {
     file
 }
 
-/// The parts of an enclave's snapshot, as they are once unsealed. What restores can be written out again.
+/// The parts of an enclave's checkpoint, as they are once unsealed. What restores can be written out again.
 pub fn restore(input: &[u8]) -> bool {
     let parts = input.split(|byte| *byte == *PART_END).map(<[u8]>::to_vec).collect();
     let restored = Counter::restore(OPERATOR.catalog.clone(), &Saved { parts, chunks: Vec::new() });
@@ -85,7 +85,7 @@ static RESTORE_SEED: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let (mut state, header) = (Counter::new(OPERATOR.catalog.clone()), OPERATOR.header());
     let record_bytes = OPERATOR.catalog.offer(&header.offer).unwrap().layout().bytes();
     state.count(header, BUILD, vec![0x55; 16 + record_bytes]);
-    state.close(vec![(header.key, header.slot)], None);
+    state.close(vec![(header.key, header.slot)]);
     state.save().parts
 });
 

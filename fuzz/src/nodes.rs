@@ -10,11 +10,13 @@ use aggregator::{
 use bytes::Bytes;
 use protocol::{GroupId, Slot, UploadId, decode, encode};
 
-use crate::operator::{BUILD, CHIP, OPERATOR, TODAY, TRUST, key, secret, upload};
+use crate::{
+    operator::{OPERATOR, TODAY, upload},
+    uploads,
+};
 
 fn node() -> Node {
-    let hardware = CHIP.pretend(BUILD, &encode(&**TRUST)).unwrap();
-    Node::new(hardware, OPERATOR.catalog.clone(), key(0, TODAY).terms, secret(0))
+    uploads::enclave(OPERATOR.catalog.clone())
 }
 
 fn record_bytes() -> usize {

@@ -1,15 +1,13 @@
-//! An enclave's state under a hostile host: any entries, commands late or twice, early closes, restarts and rollbacks.
+//! An enclave's state under a hostile host: any entries, sections late or twice, early closes, restarts and rollbacks.
 //!
-//! A release without noise holds exactly the uploads that this state's history answered `saved`, each once. A restart
+//! A release without noise holds exactly the uploads that this state's history took, each once. A restart
 //! changes nothing.
 
 use std::collections::BTreeMap;
 
 use aggregator::fuzzing::{Counter, Saved};
 use bytes::Bytes;
-use protocol::{
-    Catalog, CheckedJob, Day, Hash, Header, PublicKey, Release, ReleaseStatus, Slot, Slots, Verdict,
-};
+use protocol::{Catalog, CheckedJob, Hash, Header, PublicKey, Release, ReleaseStatus, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -35,7 +33,6 @@ enum Step {
         key: u8,
         slots: Slots,
     },
-    Forget(Day),
     Release,
     /// An earlier upload comes again.
     Repeat(u8),
@@ -71,7 +68,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let upload = |id| Step::Upload { offer: 0, key: 0, slot: TODAY.start, id, record: vec![0x55; 16].into() };
     let story = |before: Vec<Step>, after: Vec<Step>| {
         let slots = Slots::starting(TODAY.start, 2);
-        let close = [Step::Close { key: 0, slots }, upload(3), Step::Forget(TODAY.start.day())];
+        let close = [Step::Close { key: 0, slots }, upload(3)];
         let log = [Move::Time(27), Move::Close { key: 0, slots, closing: 0 }].map(Step::Operator);
         [&before[..], &close, &log, &[Step::Follow, Step::Release], &after].map(write_script).concat()
     };
@@ -98,9 +95,8 @@ impl Run {
                     .follow(note(&head(&tree, tree.size()), ledger.position().time()), ledger.entries());
             }
             Step::Close { key: number, slots } => {
-                self.state.close(slots.iter().take(48).map(|slot| (key(number), slot)).collect(), None)
+                self.state.close(slots.iter().take(48).map(|slot| (key(number), slot)).collect())
             }
-            Step::Forget(day) => self.state.close(Vec::new(), Some(day)),
             Step::Release => self.release(),
             Step::Repeat(number) => {
                 if let Some((header, id, record)) = pick(&self.sent, number).cloned() {
@@ -108,24 +104,24 @@ impl Run {
                 }
             }
             Step::Restart => {
-                let saved = self.snapshot();
+                let saved = self.checkpoint();
                 let catalog = self.state.catalog().clone();
                 self.state = Counter::restore(catalog, &saved).unwrap();
                 assert_eq!(self.state.save().parts, saved.parts);
             }
             Step::BackUp => {
                 let catalog = self.state.catalog().clone();
-                self.backup = Some((catalog, self.snapshot(), self.saved.clone()))
+                self.backup = Some((catalog, self.checkpoint(), self.saved.clone()))
             }
             Step::RollBack => {
-                let Some((catalog, snapshot, saved)) = self.backup.clone() else { return };
-                (self.state, self.saved) = (Counter::restore(catalog, &snapshot).unwrap(), saved);
+                let Some((catalog, checkpoint, saved)) = self.backup.clone() else { return };
+                (self.state, self.saved) = (Counter::restore(catalog, &checkpoint).unwrap(), saved);
             }
         }
     }
 
-    /// A snapshot with every chunk that the host has ever stored, whether or not this state needs it.
-    fn snapshot(&mut self) -> Saved {
+    /// A checkpoint with every chunk that the host has ever stored, whether or not this state needs it.
+    fn checkpoint(&mut self) -> Saved {
         let Saved { parts, chunks } = self.state.save();
         self.disk.extend(chunks.into_iter().chain(self.state.chunks_of_cells()));
         Saved { parts, chunks: self.disk.clone().into_iter().collect() }
@@ -147,15 +143,15 @@ impl Run {
         {
             return;
         }
-        if self.state.count(header, BUILD, [&name.0[..16], &record].concat()) == [Verdict::Saved] {
+        if self.state.count(header, BUILD, [&name.0[..16], &record].concat()) {
             self.saved.insert((header.key.into(), header.slot, id), (header.offer, record.clone()));
         }
         self.sent.push((header, id, record));
     }
 
     fn release(&mut self) {
-        self.snapshot();
-        let catalog = self.state.catalog();
+        self.checkpoint();
+        let catalog = self.state.catalog().clone();
         for logged in catalog.jobs().values() {
             for release in logged.job.schedule() {
                 let ReleaseStatus::Ready(keys) = catalog.standing(logged, &release) else { continue };

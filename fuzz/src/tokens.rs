@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use aggregator::fuzzing::Opener;
+use aggregator::fuzzing::Node;
 use hint::{Conflict, Hint};
 use phone::Blinding;
 use protocol::{
@@ -72,18 +72,19 @@ fn issuer(bytes: &[u8]) -> bool {
 
 /// What a dishonest phone may seal in place of a token. None has been signed for this deployment, so none counts.
 fn upload(token: &[u8]) -> bool {
-    static GUARDED: LazyLock<(Opener, Header, usize)> = LazyLock::new(guarded);
+    static GUARDED: LazyLock<(Node, Header, usize)> = LazyLock::new(guarded);
     let (enclave, header, record_bytes) = &*GUARDED;
     let plaintext = [&vec![0x55; *record_bytes], token].concat();
     let (upload, receipts) = operator::upload(1, &OPERATOR.catalog, header, &plaintext);
-    let outcome = enclave.take(&[upload.into()])[0];
+    let (outcomes, counted) = enclave.take(&[upload.into()]);
+    let outcome = outcomes[0];
     assert!([Outcome::Invalid, Outcome::Receipt(receipts.write(Verdict::Refused))].contains(&outcome));
-    assert_eq!(enclave.remembered_ids(), 0);
+    assert_eq!(counted, 0);
     outcome != Outcome::Invalid
 }
 
 /// An enclave whose offer needs tokens, a header for it, and the size of a record.
-fn guarded() -> (Opener, Header, usize) {
+fn guarded() -> (Node, Header, usize) {
     let (mut operator, header) = (OPERATOR.clone(), OPERATOR.header());
     let free = OPERATOR.catalog.offer(&header.offer).unwrap();
     let offer = Entry::Offer(Offer { issuers: vec![KEY.clone()], ..free.offer().clone() });

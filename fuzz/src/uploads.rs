@@ -1,8 +1,11 @@
-//! Counts on their way in: sealed by a phone, in the clear, and summed by another group.
+//! Counts on their way in: sealed by a phone, in the clear, and summed by another build.
 
-use std::sync::LazyLock;
+use std::sync::{
+    LazyLock,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
-use aggregator::fuzzing::{self, Opener};
+use aggregator::fuzzing::{self, Node};
 use bytes::Bytes;
 use protocol::{
     Catalog, Layout, decode, encode,
@@ -21,20 +24,21 @@ static GENUINE: LazyLock<Batch> = LazyLock::new(|| {
 });
 
 /// An enclave that has read `catalog`, and holds the [`OPERATOR`]'s first key.
-pub fn enclave(catalog: Catalog) -> Opener {
-    Opener::new(CHIP.pretend(BUILD, &encode(&**TRUST)).unwrap(), catalog, key(0, TODAY).terms, secret(0))
+pub fn enclave(catalog: Catalog) -> Node {
+    Node::new(CHIP.pretend(BUILD, &encode(&**TRUST)).unwrap(), catalog, key(0, TODAY).terms, secret(0))
 }
 
 /// A batch. Exactly the uploads that phones sealed get a receipt, and however often they come they count once.
 pub fn batches(input: &[u8]) -> bool {
-    static ENCLAVE: LazyLock<Opener> = LazyLock::new(|| enclave(OPERATOR.catalog.clone()));
+    static ENCLAVE: LazyLock<Node> = LazyLock::new(|| enclave(OPERATOR.catalog.clone()));
+    static COUNTED: AtomicU64 = AtomicU64::new(0);
     let Ok(batch) = decode::<Batch>(input) else { return false };
-    let outcomes = ENCLAVE.take(&batch);
+    let (outcomes, counted) = ENCLAVE.take(&batch);
     assert_eq!(outcomes.len(), batch.len());
     for (upload, outcome) in batch.iter().zip(outcomes) {
         assert_eq!(matches!(outcome, Outcome::Receipt(_)), GENUINE.contains(upload));
     }
-    assert!(ENCLAVE.remembered_ids() <= GENUINE.len());
+    assert!(COUNTED.fetch_add(counted, Relaxed) + counted <= GENUINE.len() as u64);
     let header = OPERATOR.header();
     batch.iter().any(|bytes| protocol::Upload::parse(bytes).is_ok_and(|upload| upload.header == header))
 }

@@ -1,5 +1,8 @@
 //! All that passes between the enclave and its host. Nothing that the host says is trusted, and nothing that it is told
 //! depends on a phone's counts, until the ledger has charged a release.
+//!
+//! A host also runs earlier builds, and a variant is encoded by its place. So new ones go last, and one that is deleted leaves
+//! its place reserved.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,11 +13,9 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use crate::groups::{Counted, FirstUses, Opened, StateSummary};
-
-/// The [`Setup::group`] of a node's enclave, which serves every shard.
+/// The only [`Setup::group`] that an enclave takes. It serves every shard.
 pub const NODES: GroupId = GroupId(u32::MAX);
-/// The state with which a node's enclave is born. It counts nothing, and all other states share its catalog.
+/// The state with which an enclave is born. It counts nothing, and all other states share its catalog.
 pub const LOG: StateId = 0;
 /// The first byte of a checkpoint's **root**. Then comes the [`Sealed`] manifest, and then whatever the host likes.
 /// The root's hash is the `mark` of the closes that it stands for.
@@ -23,7 +24,7 @@ pub const ROOT_VERSION: u8 = 1;
 /// The host's first message. It is answered with [`Started`].
 #[derive(Serialize, Deserialize)]
 pub struct Setup {
-    /// The group that this replica belongs to, or [`NODES`]. No key passes between enclaves that differ in this.
+    /// It must be [`NODES`].
     pub group: GroupId,
     /// What [`Request::SaveKeyring`] last returned on this machine, if anything.
     pub keyring: Option<Bytes>,
@@ -42,14 +43,18 @@ pub struct Started {
     pub nonce: Hash,
     /// Whether it could unseal [`Setup::keyring`]. If not, it has begun an empty one.
     pub kept_keyring: bool,
-    /// A key for the host's own files. It belongs to the keyring, so that a disk which has lost its keyring counts as empty.
-    pub host_key: [u8; 32],
+    /// Earlier hosts expect these bytes.
+    pub reserved: [Reserved; 32],
 }
+
+/// A zero, where earlier releases had a value.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Reserved(u8);
 
 /// The host's name for one of the enclave's states.
 pub type StateId = u64;
 
-/// What the host may ask. Each variant says what it is answered with, if that is more than `()`.
+/// What the host may ask. Each variant says what it is answered with, if that is more than `()`. Reserved ones are refused.
 #[derive(Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each field is explained with its variant")]
 pub enum Request {
@@ -57,12 +62,11 @@ pub enum Request {
     DescribeKeyring,
     /// Draws a sealing key, labelled with this day. Answered with its [`SealingKeyId`].
     GenerateSealingKey(Day),
-    /// Draws an upload key for `slots`, which this build and `readers` may read. Answered with its `KeyTerms`.
-    GenerateUploadKey { slots: Slots, readers: BTreeSet<Hash> },
+    Reserved2,
     /// Answered with the `Key` entry, terms and quote, for an upload key in the keyring.
     QuoteKey(PublicKey),
-    /// Drops the sealing keys of earlier days than this. Answered with the keyring sealed to the chip, and its summary.
-    SaveKeyring { drop_before: Day },
+    /// Answered with the keyring sealed to the chip, and its summary.
+    SaveKeyring(Reserved),
     /// From now on, shows peers these endorsements of its chip.
     ShowEndorsements(Vec<Endorsement>),
     /// Accepts an attested connection from the same build, and sends it the keys of the days for which its chip is endorsed.
@@ -70,58 +74,52 @@ pub enum Request {
     /// Makes such a connection, and adds to the keyring what it lacks.
     TakeKeys,
 
-    /// Makes an empty state.
-    NewState(StateId),
+    Reserved8,
     /// Forgets a state.
     DropState(StateId),
-    /// Takes in the ledger's next entries, if the witnesses cosigned them. Answered with a [`StateSummary`].
-    Follow(StateId, LogUpdate),
-    /// Stops counting for `slots`, and forgets the ids of the days before `forget_before`. It also counts some of the
-    /// records that were left waiting by this or an earlier close. Answered with a [`StateSummary`].
-    Close { state: StateId, slots: Vec<(PublicKey, Slot)>, forget_before: Option<Day> },
-
-    /// Opens the `uploads` that are for one of `keys`, and seals their records under `sealing_key`. It changes nothing.
-    /// Answered with [`Opened`].
-    Open { state: StateId, keys: BTreeSet<PublicKey>, sealing_key: SealingKeyId, uploads: Vec<Bytes> },
-    /// Counts one of [`Opened::commands`]. Answered with [`Counted`], and then [`FirstUses`].
-    Count(StateId, Sealed),
-    /// Takes [`Opened::receipt_keys`], and the verdicts on each of its commands that has any.
-    /// Answered with a list of receipts, each with its upload's place in the batch.
-    WriteReceipts { receipt_keys: Bytes, verdicts: Vec<Option<Sealed>> },
-
-    /// Captures a state and gives the host its parts, by [`Ask::Listed`] and [`Ask::Store`]. Answered with the manifest.
-    Snapshot(StateId, SealingKeyId),
-    /// Makes a state from a manifest, and the parts that it names. Answered with a [`StateSummary`].
-    Restore(StateId, Sealed),
-    /// Shows a restored state one of its sealed chunks of ids. It counts nothing until it has been shown them all.
+    Reserved10,
+    Reserved11,
+    Reserved12,
+    Reserved13,
+    Reserved14,
+    Reserved15,
+    Reserved16,
+    /// Shows a loaded state one of its sealed chunks of ids. It counts nothing until it has been shown them all.
     IndexChunk(StateId, Hash, Bytes),
     /// Says that these chunks are on the host's disk, so that they need not stay in memory.
     ChunksStored(StateId, BTreeSet<Hash>),
-    /// Answered with the sealed chunk, if it is one of cells and still in memory.
-    SealChunk(StateId, Hash),
+    Reserved19,
 
     /// Accepts an attested connection, and sends it a partial aggregate if the build at its other end may read that.
     GivePartial(StateId, PartialId),
     /// Gathers a release's partial aggregates, and draws its noise. Answered with its entry, and its numbers [`Sealed`].
-    PrepareRelease { state: StateId, job: Hash, slots: Slots, sort_memory_bytes: usize },
+    PrepareRelease {
+        state: StateId,
+        job: Hash,
+        slots: Slots,
+        sort_memory_bytes: usize,
+    },
     /// Answered with the blob that the entry names, if the ledger has charged that very entry.
     Reveal(StateId, ReleaseEntry, Sealed),
+    Reserved23,
 
-    // A host also runs older builds, which know the requests above by their places. So new ones go last.
-    /// Says which uploads of one of [`Opened::commands`] a state had counted when their slots closed. It changes nothing.
-    /// Answered with [`Sealed`] verdicts, of which an upload for an open slot has none.
-    LookUp(StateId, Sealed),
-
-    // Only a node's enclave answers these. It refuses those that `groups` answers.
     /// Takes in the ledger's next entries, for every state, if the witnesses cosigned them.
     FollowLog(LogUpdate),
     /// Draws an upload key for `slots`, which this build and `readers` may read, and its secrets. Answered with its `KeyTerms`.
-    GenerateShardKey { shard: GroupId, slots: Slots, readers: BTreeSet<Hash> },
+    GenerateShardKey {
+        shard: GroupId,
+        slots: Slots,
+        readers: BTreeSet<Hash>,
+    },
     /// Drops these sealing keys from the keyring.
     EraseSecrets(BTreeSet<SealingKeyId>),
     /// Opens the `uploads` that are for one of `keys`, and seals the records of those from `first_slot` on.
     /// Answered with [`Sections`].
-    OpenSections { keys: BTreeSet<PublicKey>, first_slot: Slot, uploads: Vec<Bytes> },
+    OpenSections {
+        keys: BTreeSet<PublicKey>,
+        first_slot: Slot,
+        uploads: Vec<Bytes>,
+    },
     /// Makes a state from a checkpoint's [root](ROOT_VERSION), and the parts that it names.
     /// With no root it makes an empty one, whose mark is all zeros.
     Load(StateId, Option<Bytes>),
@@ -129,7 +127,11 @@ pub enum Request {
     CountSections(StateId, Vec<(Header, Bytes)>),
     /// Closes some slots, captures the state, and gives the host its parts, by [`Ask::Listed`] and [`Ask::Store`].
     /// Answered with the [`Sealed`] manifest.
-    Checkpoint { state: StateId, secret: SealingKeyId, close: Vec<(PublicKey, Slot)> },
+    Checkpoint {
+        state: StateId,
+        secret: SealingKeyId,
+        close: Vec<(PublicKey, Slot)>,
+    },
     /// Erases the secrets of the counts that no release needs any more, by the enclave's own log. Answered with a map from each
     /// checkpoints' secret to the first day whose releases' counts it can still open. The keyring is worth saving if that changes.
     EraseReleasedCounts,
@@ -151,9 +153,9 @@ pub enum Ask {
     Send(Bytes),
     /// Wants the peer's next bytes. None at all means that the connection has ended.
     Receive,
-    /// Find a replica that holds this partial aggregate, other than those that have been tried. Wants its [`Source`].
+    /// Find an enclave that holds this partial aggregate, other than those that have been tried. Wants its [`Source`].
     Connect(PartialId),
-    /// Wants a sealed chunk of cells, from the group that holds the key.
+    /// Wants a sealed chunk of cells, from a node that holds the key.
     Chunk(PublicKey, Hash),
     /// A sort is about to store at most about this many bytes. The host may give up if it has no room for them.
     Room(u64),
@@ -165,9 +167,9 @@ pub enum Ask {
     Listed(Vec<PartName>),
     /// Store the next part. Wants the place of the next that the host lacks. Only chunks can be skipped.
     Store(Bytes),
-    /// Wants the ledger's first entries, as many as this.
-    Entries(u64),
-    /// Wants the next of a snapshot's parts that is not a chunk.
+    /// It is never asked.
+    Reserved9,
+    /// Wants the next of a checkpoint's parts that is not a chunk.
     Part,
     /// Wants the [`SealingKeyId`] to use now.
     SealingKey,
@@ -176,13 +178,13 @@ pub enum Ask {
 /// Where a partial aggregate is to be had.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Source {
-    /// In the state that is preparing the release.
-    Here,
+    /// It is taken for [`Self::Nowhere`].
+    Reserved0,
     /// From the peer that the host has just connected to.
     Peer,
     /// Nowhere, at present.
     Nowhere,
-    /// In another of this enclave's states.
+    /// In one of this enclave's states.
     In(StateId),
 }
 
@@ -234,7 +236,7 @@ pub struct KeyringSummary {
     pub stale: BTreeMap<PublicKey, Hash>,
 }
 
-/// A batch of uploads that a node has opened.
+/// A batch of uploads that have been opened.
 #[derive(Serialize, Deserialize)]
 pub struct Sections {
     /// One for each upload. Those that are in a section say `Retry`.
@@ -276,10 +278,10 @@ pub struct Uses {
     pub repeats: u64,
 }
 
-/// What a part of a snapshot is.
+/// What a part of a checkpoint is.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum PartName {
-    /// One that every snapshot writes afresh, so that the host cannot see whether it has changed.
+    /// One that every checkpoint writes afresh, so that the host cannot see whether it has changed.
     Mutable,
     /// An immutable chunk of ids.
     Ids(Hash),

@@ -7,15 +7,16 @@ use std::{
 
 use attest::{Hardware, Peers, RaTls};
 use bytes::Bytes;
-use protocol::{Endorsement, Entry, Hash, Key, Trust, decode, encode};
+use protocol::{Endorsement, Entry, Hash, Key, LogUpdate, Trust, decode, encode};
 use serde::de::DeserializeOwned;
 
 use crate::{
     api::{Ask, LOG, NODES, Refusal, Request, Setup, Started, StateId},
     keyring::Keyring,
+    late::Late,
     log::Log,
     seal::{Secret, parse, random},
-    state::{Late, State},
+    state::State,
 };
 
 /// One running enclave.
@@ -23,13 +24,10 @@ pub struct Enclave {
     pub(crate) hardware: Hardware,
     pub(crate) trust: Arc<Trust>,
     tls: Mutex<Tls>,
-    /// Seals what only this process will open again.
-    pub(crate) process_secret: Secret,
     /// The id of the ledger entry that holds this process's nonce.
     nonce_entry: Hash,
     keyring: Mutex<Keyring>,
-    pub(crate) is_node: bool,
-    /// What all of a node's states know of the ledger.
+    /// What all its states know of the ledger.
     pub(crate) log: Log,
     pub(crate) late: Mutex<Late>,
     /// Any number of them give the host nothing that clones would not.
@@ -39,9 +37,9 @@ pub struct Enclave {
 /// Attested TLS, with the endorsements that the host gave last.
 #[derive(Clone)]
 pub(crate) struct Tls {
-    /// Attests the other replicas of this group.
+    /// Attests the enclaves that may share our keys.
     pub same_build: RaTls,
-    /// Attests other groups, whatever their build.
+    /// Attests those that give or take partial aggregates.
     pub any_build: RaTls,
 }
 
@@ -69,29 +67,28 @@ impl dyn Host + '_ {
 impl Enclave {
     /// Starts an enclave, which has counted nothing yet.
     pub fn start(hardware: Hardware, setup: Setup) -> Result<(Self, Started), Refusal> {
+        if setup.group != NODES {
+            return Err(Refusal::because("this build runs only on nodes"));
+        }
         let trust: Arc<Trust> = Arc::new(decode(hardware.trust_configuration()).map_err(Refusal::because)?);
         trust.ledger.check().map_err(Refusal::because)?;
         let tls = Mutex::new(Tls::new(&hardware, &trust, &setup.chip_endorsements)?);
         let chip_secret = Secret::from(*hardware.sealing_key().map_err(Refusal::because)?);
         let (measurement, nonce) = (hardware.identity().measurement, Hash(*random()));
-        let (keyring, kept_keyring) = Keyring::load(chip_secret, setup.group, setup.keyring, nonce);
+        let (keyring, kept_keyring) = Keyring::load(chip_secret, setup.keyring, nonce);
         let certificate = hardware.certificate().map_err(Refusal::because)?;
-        let started = Started { measurement, certificate, nonce, kept_keyring, host_key: keyring.host_key() };
+        let started = Started { measurement, certificate, nonce, kept_keyring, reserved: Default::default() };
         let enclave = Self {
-            is_node: setup.group == NODES,
             log: Log::new(trust.clone()),
             late: Mutex::default(),
             hardware,
             trust,
             tls,
-            process_secret: Secret::generate(),
             nonce_entry: Entry::Nonce(nonce).id(),
             keyring: Mutex::new(keyring),
             states: Mutex::default(),
         };
-        if enclave.is_node {
-            enclave.add_state(LOG, State::new(enclave.log.clone()));
-        }
+        enclave.add_state(LOG, State::new(enclave.log.clone()));
         Ok((enclave, started))
     }
 
@@ -100,12 +97,16 @@ impl Enclave {
         let answer = match request {
             Request::DescribeKeyring => encode(&self.keyring().summary()),
             Request::GenerateSealingKey(day) => encode(&self.keyring().generate_sealing_key(day)),
+            Request::GenerateShardKey { shard, slots, mut readers } => {
+                readers.insert(self.measurement());
+                encode(&self.keyring().generate_shard_key(shard, slots, readers)?)
+            }
             Request::QuoteKey(public) => {
                 let key = self.keyring().upload_key(&public).ok_or(Refusal::because("no such upload key"))?;
                 let quote = self.hardware.quote(&key.terms.digest()).map_err(Refusal::because)?;
                 encode(&Key::new(key.terms.clone(), quote))
             }
-            Request::SaveKeyring { drop_before } => encode(&self.keyring().save(drop_before)),
+            Request::SaveKeyring(_) => encode(&self.keyring().save()),
             Request::ShowEndorsements(endorsements) => {
                 let tls = Tls::new(&self.hardware, &self.trust, &endorsements)?;
                 *self.tls.lock().expect("no holder panics") = tls;
@@ -113,7 +114,18 @@ impl Enclave {
             }
             Request::GiveKeys => encode(&self.give_keys(host)?),
             Request::TakeKeys => encode(&self.take_keys(host)?),
+            Request::EraseSecrets(ids) => encode(&self.keyring().erase(&ids)),
+            Request::EraseReleasedCounts => encode(&self.erase_released_counts()),
 
+            Request::FollowLog(update) => encode(&self.follow(update)?),
+            Request::OpenSections { keys, first_slot, uploads } => {
+                encode(&self.open_sections(&keys, first_slot, &uploads)?)
+            }
+            Request::CountSections(id, sections) => encode(&self.count_sections(id, sections)?),
+            Request::Checkpoint { state, secret, close } => {
+                encode(&self.checkpoint(state, secret, close, host)?)
+            }
+            Request::Load(id, root) => encode(&self.add_state(id, self.load(root, host)?)),
             Request::DropState(id) => {
                 // A large state takes a while to free, so that happens after the lock is released.
                 let state = self.states.lock().expect("no holder panics").remove(&id);
@@ -130,8 +142,8 @@ impl Enclave {
             }
             Request::Reveal(id, entry, numbers) => encode(&self.reveal(id, entry, &numbers)?),
 
-            request if self.is_node => self.answer_as_node(request, host)?,
-            request => self.answer_as_replica(request, host)?,
+            // `tally upgrade` looks for these words in a file, to know that nodes can run it.
+            _ => return Err(Refusal::because("a node's enclave does not answer that")),
         };
         Ok(answer.into())
     }
@@ -166,18 +178,19 @@ impl Enclave {
         state.ok_or(Refusal::because("the enclave no longer holds that state"))
     }
 
-    pub(crate) fn add_state(&self, id: StateId, state: State) {
-        self.note_time_of(&state.log);
+    fn add_state(&self, id: StateId, state: State) {
         self.states.lock().expect("no holder panics").insert(id, Arc::new(RwLock::new(state)));
     }
 
     /// Freshness. A catalog moves only from one witnessed checkpoint to another. So if it holds our nonce, its time is
     /// newer than our start, however old the disks that we were started from.
-    pub(crate) fn note_time_of(&self, log: &Log) {
-        let catalog = log.catalog();
+    fn follow(&self, update: LogUpdate) -> Result<(), Refusal> {
+        self.log.follow(update)?;
+        let catalog = self.log.catalog();
         let is_fresh = catalog.index_of(&self.nonce_entry).is_some();
         let mut keyring = self.keyring();
         keyring.note_time(catalog.position().time(), is_fresh);
         keyring.note_nonces(|nonce| catalog.index_of(&Entry::Nonce(nonce).id()).is_some());
+        Ok(())
     }
 }

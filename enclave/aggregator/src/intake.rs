@@ -1,6 +1,7 @@
-//! Opening uploads and checking their tokens. That changes no state, so it can use every core.
+//! Uploads become sealed sections, and sections become counts.
 //!
-//! The records leave sealed, in sections. Retries and reused tokens are found only when those are counted.
+//! Opening uploads and checking their tokens changes no state, so it can use every core. Retries and reused tokens are found
+//! only when the sections are counted.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,15 +20,14 @@ use zeroize::Zeroizing;
 
 use crate::{
     Enclave,
-    api::{OpenedSection, Receipts, Refusal, SealingKeyId, Sections},
+    api::{OpenedSection, Receipts, Refusal, SealingKeyId, Sections, StateId, Uses},
     keyring::UploadKey,
-    log::Log,
     seal::{Purpose, Secret},
     state::Records,
 };
 
 /// For each upload of one [`Records`]: its place in the batch, and the key to its receipt.
-pub(crate) type Senders = Vec<(usize, ReceiptKey)>;
+type Senders = Vec<(usize, ReceiptKey)>;
 /// Up to a block of uploads that passed every check, and at least one.
 type OpenedBlock = (Arc<CheckedOffer>, Records, Senders);
 
@@ -38,8 +38,7 @@ impl Enclave {
         first_slot: Slot,
         batch: &[Bytes],
     ) -> Result<Sections, Refusal> {
-        let is_taken = |header: &Header| header.slot < first_slot || self.secret_of_section(header).is_ok();
-        let (outcomes, blocks) = self.open_blocks(&self.log, keys, is_taken, batch)?;
+        let (outcomes, blocks) = self.open_blocks(keys, first_slot, batch)?;
         let mut sections = Vec::new();
         for (offer, records, senders) in blocks {
             let header = records.header;
@@ -64,18 +63,32 @@ impl Enclave {
         Ok(Sections { outcomes, sections, late_uploads: self.late.lock().expect("no holder panics").total })
     }
 
+    pub(crate) fn count_sections(
+        &self,
+        state: StateId,
+        sections: Vec<(Header, Bytes)>,
+    ) -> Result<Uses, Refusal> {
+        let mut uses = Uses::default();
+        for (header, sealed) in sections {
+            let records: Records = self.secret_of_section(&header)?.open_value(Purpose::Section, &sealed)?;
+            if records.header != header {
+                return Err(Refusal::Unsealing("a section under another header than its own".into()));
+            }
+            self.change(state, |state| state.count_section(records, &mut uses))??;
+        }
+        Ok(uses)
+    }
+
     /// The header's own day names the secret. So a retired chip, which knows older ones, cannot speak for a later day.
     pub(crate) fn secret_of_section(&self, header: &Header) -> Result<Secret, Refusal> {
         self.keyring().sealing_key(SealingKeyId::of_batches(&header.key, header.slot.day()))
     }
 
     /// Opens the uploads that are for one of `keys`. Returns an outcome for each, and those that are left to count.
-    /// Those whose header `is_taken` refuses are to be sent again.
-    pub(crate) fn open_blocks(
+    fn open_blocks(
         &self,
-        log: &Log,
         keys: &BTreeSet<PublicKey>,
-        is_taken: impl Fn(&Header) -> bool,
+        first_slot: Slot,
         batch: &[Bytes],
     ) -> Result<(Vec<Outcome>, Vec<OpenedBlock>), Refusal> {
         let mut by_header = BTreeMap::<Header, Vec<_>>::new();
@@ -86,7 +99,7 @@ impl Enclave {
         }
         let (mut outcomes, mut blocks) = (vec![Outcome::Invalid; batch.len()], Vec::new());
         for (header, mut uploads) in by_header {
-            let offer = log.catalog().offer(&header.offer).cloned();
+            let offer = self.log.catalog().offer(&header.offer).cloned();
             if offer.as_ref().is_some_and(|offer| !covers(offer, &header)) {
                 continue;
             }
@@ -97,7 +110,7 @@ impl Enclave {
                 uploads.iter().for_each(|(place, _)| outcomes[*place] = Outcome::Unknown);
                 continue;
             };
-            if !is_taken(&header) {
+            if header.slot >= first_slot && self.secret_of_section(&header).is_err() {
                 uploads.iter().for_each(|(place, _)| outcomes[*place] = Outcome::Retry);
                 continue;
             }

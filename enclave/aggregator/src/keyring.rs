@@ -2,7 +2,7 @@
 //!
 //! Keys are drawn here. They leave only sealed to this machine's chip, or over mutual RA-TLS to the same build, on a chip that is
 //! endorsed for their days. They are never
-//! in a command or a snapshot, so replaying those cannot bring back a key that was erased, or give one other terms.
+//! in a section or a checkpoint, so replaying those cannot bring back a key that was erased, or give one other terms.
 
 #[cfg(fuzzing)]
 #[path = "../../../fuzz/inside/aggregator.rs"]
@@ -28,9 +28,6 @@ use crate::{
 pub(crate) struct Keyring {
     /// The key that the chip gives only to this build, under this trust configuration.
     chip_secret: Secret,
-    /// Drawn when the keyring was begun, and never shared.
-    identity: Secret,
-    pub group: GroupId,
     /// The latest witnessed time that we, or a peer, have verified. It never falls.
     time: u64,
     is_fresh: bool,
@@ -53,7 +50,6 @@ pub(crate) struct UploadKey {
 /// A keyring as it is stored, or sent to a peer.
 #[derive(Serialize, Deserialize)]
 struct Keys {
-    group: GroupId,
     time: u64,
     sealing_keys: BTreeMap<SealingKeyId, Secret>,
     /// Each goes wherever the checkpoints' secret of that name goes.
@@ -78,12 +74,9 @@ impl Enclave {
         let (peer, message) = peer::take(&self.tls().same_build, host, LABEL)?;
         let (keys, is_fresh, stale): (Keys, _, BTreeSet<PublicKey>) = parse(&message)?;
         // Whoever has broken a retired chip could otherwise have us use a key that he knows.
-        self.keyring().add(
-            keys.until(peer.endorsed_until),
-            is_fresh,
-            |key| stale.contains(key),
-            Hash(*random()),
-        )
+        let keys = keys.until(peer.endorsed_until);
+        self.keyring().add(keys, is_fresh, |key| stale.contains(key), Hash(*random()));
+        Ok(())
     }
 
     /// A release never needs counts again once it has ceased to, so an old log only erases too little.
@@ -112,12 +105,10 @@ impl Keys {
 
 impl Keyring {
     /// The keyring that was `saved`, and true. If there is none, or it does not unseal, an empty one and false.
-    pub fn load(chip_secret: Secret, group: GroupId, saved: Option<Bytes>, nonce: Hash) -> (Self, bool) {
+    pub fn load(chip_secret: Secret, saved: Option<Bytes>, nonce: Hash) -> (Self, bool) {
         let saved = saved.and_then(|sealed| chip_secret.open_value(Purpose::Keyring, &sealed).ok());
         let mut keyring = Self {
             chip_secret,
-            identity: Secret::generate(),
-            group,
             time: 0,
             is_fresh: false,
             stale: BTreeMap::new(),
@@ -125,18 +116,13 @@ impl Keyring {
             ratchets: BTreeMap::new(),
             upload_keys: BTreeMap::new(),
         };
-        let Some((identity, keys)) = saved else { return (keyring, false) };
-        let is_ours = keyring.add(keys, false, |_| true, nonce).is_ok();
-        if is_ours {
-            keyring.identity = identity;
-        }
-        (keyring, is_ours)
+        let Some(keys) = saved else { return (keyring, false) };
+        keyring.add(keys, false, |_| true, nonce);
+        (keyring, true)
     }
 
-    pub fn save(&mut self, drop_before: Day) -> (Bytes, KeyringSummary) {
-        self.sealing_keys.retain(|id, _| id.day >= drop_before);
-        self.ratchets.retain(|id, _| id.day >= drop_before);
-        (self.chip_secret.seal_value(Purpose::Keyring, &(&self.identity, self.keys())), self.summary())
+    pub fn save(&self) -> (Bytes, KeyringSummary) {
+        (self.chip_secret.seal_value(Purpose::Keyring, &self.keys()), self.summary())
     }
 
     pub fn summary(&self) -> KeyringSummary {
@@ -147,10 +133,6 @@ impl Keyring {
             is_fresh: self.is_fresh,
             stale: self.stale.clone(),
         }
-    }
-
-    pub fn host_key(&self) -> [u8; 32] {
-        self.identity.derive(&"the host's files").into()
     }
 
     pub fn generate_sealing_key(&mut self, day: Day) -> SealingKeyId {
@@ -170,23 +152,6 @@ impl Keyring {
         Links::of(self.ratchets.get(&id))
     }
 
-    pub fn generate_upload_key(
-        &mut self,
-        group: GroupId,
-        slots: Slots,
-        readers: BTreeSet<Hash>,
-    ) -> Result<KeyTerms, Refusal> {
-        if slots.days_touched() != 1 {
-            return Err(Refusal::because("a key's slots must lie within one day"));
-        }
-        let seed = Secret::generate();
-        let secret = UploadSecret::new(seed.bytes());
-        let terms = KeyTerms { public: secret.public(), ml_kem: secret.ml_kem(), group, slots, readers };
-        self.upload_keys.insert(terms.public, Arc::new(UploadKey { terms: terms.clone(), seed, secret }));
-        self.erase_expired_keys();
-        Ok(terms)
-    }
-
     /// The secrets are drawn apart from the key and from each other, so that each can be erased in its own time.
     pub fn generate_shard_key(
         &mut self,
@@ -194,11 +159,18 @@ impl Keyring {
         slots: Slots,
         readers: BTreeSet<Hash>,
     ) -> Result<KeyTerms, Refusal> {
-        let terms = self.generate_upload_key(shard, slots, readers)?;
-        for id in [SealingKeyId::of_batches, SealingKeyId::of_checkpoints] {
-            self.sealing_keys.entry(id(&terms.public, slots.start.day())).or_insert_with(Secret::generate);
+        if slots.days_touched() != 1 {
+            return Err(Refusal::because("a key's slots must lie within one day"));
         }
-        let day = slots.start.day();
+        let (seed, day) = (Secret::generate(), slots.start.day());
+        let secret = UploadSecret::new(seed.bytes());
+        let terms =
+            KeyTerms { public: secret.public(), ml_kem: secret.ml_kem(), group: shard, slots, readers };
+        self.upload_keys.insert(terms.public, Arc::new(UploadKey { terms: terms.clone(), seed, secret }));
+        self.erase_expired_keys();
+        for id in [SealingKeyId::of_batches, SealingKeyId::of_checkpoints] {
+            self.sealing_keys.entry(id(&terms.public, day)).or_insert_with(Secret::generate);
+        }
         self.ratchets
             .entry(SealingKeyId::of_checkpoints(&terms.public, day))
             .or_insert_with(|| Ratchet::generate(day));
@@ -246,7 +218,6 @@ impl Keyring {
         let upload_keys =
             self.upload_keys.values().map(|key| (key.terms.clone(), key.seed.clone())).collect();
         Keys {
-            group: self.group,
             time: self.time,
             sealing_keys: self.sealing_keys.clone(),
             ratchets: self.ratchets.clone(),
@@ -255,16 +226,7 @@ impl Keyring {
     }
 
     /// `nonce` must have been drawn no earlier than this.
-    fn add(
-        &mut self,
-        keys: Keys,
-        is_fresh: bool,
-        is_stale: impl Fn(&PublicKey) -> bool,
-        nonce: Hash,
-    ) -> Result<(), Refusal> {
-        if keys.group != self.group {
-            return Err(Refusal::because(format!("those are the keys of group {}", keys.group)));
-        }
+    fn add(&mut self, keys: Keys, is_fresh: bool, is_stale: impl Fn(&PublicKey) -> bool, nonce: Hash) {
         // One that we have used up must not come back.
         self.ratchets.extend(keys.ratchets.into_iter().filter(|(id, _)| !self.sealing_keys.contains_key(id)));
         for (id, secret) in keys.sealing_keys {
@@ -281,6 +243,5 @@ impl Keyring {
             self.upload_keys.entry(public).or_insert_with(expand);
         }
         self.note_time(keys.time, is_fresh);
-        Ok(())
     }
 }

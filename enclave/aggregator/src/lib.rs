@@ -4,27 +4,26 @@
 //! adversary: he may send any request, in any order, to any number of clones. Privacy must then rest on three facts.
 //!
 //! 1. An upload enters only releases that cover the slot in its header (`intake`, `state::counts`).
-//! 2. Any one state counts it at most once (`state::ids`, `snapshot`).
+//! 2. Any one state counts it at most once (`state::ids`, `checkpoint`).
 //! 3. A release sums one partial aggregate for each key, and leaves only once the ledger has charged it (`partial`, `release`).
 //!
 //! Start with [`api`], which lists all that the host can ask, and then `enclave`, which passes each request on.
 
 pub mod api;
 pub mod channel;
+mod checkpoint;
 mod draft;
 mod enclave;
-mod groups;
 mod intake;
 mod keyring;
+mod late;
 mod log;
-mod node;
 mod partial;
 mod peer;
 mod ratchet;
 mod release;
 mod scratch;
 mod seal;
-mod snapshot;
 mod state;
 #[cfg(any(test, feature = "taint-check"))]
 mod tests;

@@ -20,12 +20,11 @@ impl Log {
         self.0.read().expect("no holder panics")
     }
 
-    /// Returns the checkpoint, as a signed note.
-    pub fn follow(&self, update: LogUpdate) -> Result<String, Refusal> {
+    pub fn follow(&self, update: LogUpdate) -> Result<(), Refusal> {
         let mut catalog = self.0.write().expect("no holder panics");
         let checked = catalog.position().clone().check(update, &catalog.trust().ledger);
-        let (advance, witnessed) = checked.map_err(Refusal::because)?;
+        let (advance, _) = checked.map_err(Refusal::because)?;
         catalog.advance(advance);
-        Ok(witnessed.note().to_owned())
+        Ok(())
     }
 }

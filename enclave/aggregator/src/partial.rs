@@ -1,4 +1,4 @@
-//! Partial aggregates: one upload key's exact counts for one release. They pass between groups over RA-TLS, and nowhere else.
+//! Partial aggregates: one upload key's exact counts for one release. They pass between enclaves over RA-TLS, and nowhere else.
 //!
 //! A small job's partial is its table of totals. A large job's is the list of its chunks of cells, each with the secret that
 //! opens it, so that the hosts can pass the sealed chunks themselves.
@@ -10,7 +10,6 @@ use crate::{
     Enclave, Host,
     api::{Ask, PartialId, Refusal, Source, StateId},
     peer,
-    state::{Partial, State},
 };
 
 impl Enclave {
@@ -26,7 +25,7 @@ impl Enclave {
                 if state.day_of(&id.key).is_some_and(|day| day > requester.endorsed_until) {
                     return Err(Refusal::because("the chip that asks is not endorsed for the key's day"));
                 }
-                self.partial_of(state, id, requester.build)
+                state.partial(id, requester.build)
             });
             Ok(partial??.to_bytes())
         })
@@ -35,15 +34,13 @@ impl Enclave {
     /// Gets the partial `id` from the build that holds `key`, wherever the host says that it is.
     pub(crate) fn fetch_partial(
         &self,
-        state: StateId,
         key: &CheckedKey,
         id: PartialId,
         host: &mut dyn Host,
     ) -> Result<Zeroizing<Vec<u8>>, Refusal> {
-        let mut failure = Refusal::because("none of its replicas can give it yet");
+        let mut failure = Refusal::because("none of its nodes can give it yet");
         loop {
             let fetched = match host.ask(Ask::Connect(id))? {
-                Source::Here => self.own_partial(state, id),
                 Source::In(state) => self.own_partial(state, id),
                 Source::Peer => {
                     peer::take(&self.tls().any_build, host, &label(id)).and_then(|(sender, partial)| {
@@ -55,7 +52,7 @@ impl Enclave {
                         }
                     })
                 }
-                Source::Nowhere => {
+                Source::Nowhere | Source::Reserved0 => {
                     return Err(Refusal::because(format!("group {} gave no partial: {failure}", key.group)));
                 }
             };
@@ -67,18 +64,11 @@ impl Enclave {
         }
     }
 
-    fn partial_of(&self, state: &State, id: PartialId, requester: Hash) -> Result<Partial, Refusal> {
-        if self.is_node {
-            state.require_named_for(id)?;
-        }
-        state.partial(id, requester)
-    }
-
     /// Returns our own build, and the partial.
     fn own_partial(&self, state: StateId, id: PartialId) -> Result<(Hash, Zeroizing<Vec<u8>>), Refusal> {
         let build = self.measurement();
         // Summing takes a while, so it happens after the state's lock is released.
-        Ok((build, self.read(state, |state| self.partial_of(state, id, build))??.to_bytes()))
+        Ok((build, self.read(state, |state| state.partial(id, build))??.to_bytes()))
     }
 }
 

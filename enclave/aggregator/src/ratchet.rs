@@ -1,4 +1,4 @@
-//! The secrets under which a node's checkpoints hold counts, so that one job's can be erased while another's are still needed.
+//! The secrets under which checkpoints hold counts, so that one job's can be erased while another's are still needed.
 //!
 //! A window's counts are sealed under the secret of the day on which its last release ends. Jobs are not known when a key is
 //! drawn, so these secrets form a hash chain with a link for each day. To keep only a later link erases all the earlier ones.

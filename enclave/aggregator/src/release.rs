@@ -40,7 +40,7 @@ impl Enclave {
         let mut partials = Vec::new();
         for key in &keys {
             let id = PartialId { key: key.public, job: job.id(), slots };
-            partials.push(self.fetch_partial(state, key, id, host)?);
+            partials.push(self.fetch_partial(key, id, host)?);
         }
         let drawn = if job.is_small() {
             Drawn::of_tables(&job, &release, &partials).map_err(Refusal::because)?

@@ -24,14 +24,14 @@ pub(crate) struct Secret(Zeroizing<[u8; 32]>);
 
 /// What a sealed message is. It opens only for the very purpose that it was sealed for.
 #[derive(Clone, Copy, Debug, Serialize)]
+#[expect(dead_code, reason = "a purpose is encoded by its place, and other builds open our chunks")]
 pub(crate) enum Purpose {
     Keyring,
-    Command,
-    /// On the command with this hash.
-    Verdicts(Hash),
-    ReceiptKeys,
-    SnapshotPart,
-    SnapshotManifest,
+    Reserved1,
+    Reserved2,
+    Reserved3,
+    CheckpointPart,
+    Reserved5,
     /// The chunk of this name.
     Chunk(Hash),
     /// The tile that a sort wrote as its first, second, and so on.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use id_table::{Fingerprint, IdTable, Use};
 
-/// As many as an aggregator applies in one command when it is busy.
+/// As many as an aggregator counts in one request when it is busy.
 const BATCH: u64 = 512;
 
 fn main() {

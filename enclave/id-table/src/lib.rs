@@ -85,11 +85,6 @@ impl IdTable {
         self.shards[fingerprint.shard()].get_mut().expect("no holder panics").insert(fingerprint)
     }
 
-    /// Whether inserting `fingerprint` would be a [retry](Use::Retry).
-    pub fn contains(&self, fingerprint: Fingerprint) -> bool {
-        self.shards[fingerprint.shard()].lock().expect("no holder panics").contains(fingerprint)
-    }
-
     /// The start of the check that is remembered with the name of `fingerprint`.
     pub fn check_of(&self, fingerprint: Fingerprint) -> Option<[u8; 5]> {
         self.shards[fingerprint.shard()].lock().expect("no holder panics").check_of(fingerprint)
@@ -130,16 +125,6 @@ mod tests {
         for (check, expected) in [(0, Use::First), (7, Use::Second), (0, Use::Retry)] {
             assert!((0..3_000_000).all(|number| table.insert(fingerprint(number, check)) == expected));
         }
-    }
-
-    #[test]
-    fn looking_up_finds_only_the_very_use_and_remembers_nothing() {
-        let mut table = IdTable::default();
-        assert!(!table.contains(fingerprint(0, 1)));
-        assert!((0..100_000).all(|number| table.insert(fingerprint(number, 1)) == Use::First));
-        assert!((0..200_000).all(|number| table.contains(fingerprint(number, 1)) == (number < 100_000)));
-        assert!((0..200_000).all(|number| !table.contains(fingerprint(number, 2))));
-        assert_eq!(table.insert(fingerprint(100_000, 1)), Use::First);
     }
 
     #[test]

@@ -47,11 +47,6 @@ impl Shard {
         }
     }
 
-    pub fn contains(&mut self, fingerprint: Fingerprint) -> bool {
-        let wanted = Cell::of(fingerprint);
-        self.len > 0 && *self.place_of(wanted) == wanted
-    }
-
     pub fn check_of(&mut self, fingerprint: Fingerprint) -> Option<[u8; 5]> {
         let cell = (self.len > 0).then(|| *self.place_of(Cell::of(fingerprint)))?;
         let [a, b, c, d] = cell.low.to_le_bytes();

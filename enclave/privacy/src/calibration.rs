@@ -8,7 +8,7 @@ use crate::Noise;
 /// Counts stop growing here, so that adding two of them, or adding noise, never wraps around.
 pub const MAX_COUNT: u64 = 1 << 62;
 
-/// The integers that govern one kind of release. They are logged, so all replicas agree on them exactly.
+/// The integers that govern one kind of release. They are logged, so all enclaves agree on them exactly.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Calibration {

@@ -260,11 +260,6 @@ impl Catalog {
         })
     }
 
-    /// Each slot from `first` on that had uploads, in order, with the index of the first close that froze some.
-    pub fn first_closes(&self, first: Slot) -> impl DoubleEndedIterator<Item = (Slot, u64)> {
-        self.uploads.range(first..).map(|(slot, closes)| (*slot, closes[0].0))
-    }
-
     /// The offer `id`.
     pub fn offer(&self, id: &Hash) -> Option<&Arc<CheckedOffer>> {
         self.offers.get(id)
@@ -307,7 +302,7 @@ impl Catalog {
         // Phones may have sealed to it under the floor of an earlier build, and its releases must still sum it.
         let key = Arc::new(key.check_against(&Requirements::ANY_FIRMWARE, &self.trust, certificate)?);
         let first = LoggedKey { entries: Vec::new(), key: key.clone(), closings: BTreeMap::new() };
-        // Each replica's chip quotes a key differently, so one key can have several entries. It is still one key.
+        // Each node's chip quotes a key differently, so one key can have several entries. It is still one key.
         let logged = self.keys.entry(key.public).or_insert(first);
         if **logged.key != **key || logged.key.build() != key.build() {
             return Err(Ignored::Conflict("the key was logged before with other terms"));

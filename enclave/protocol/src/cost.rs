@@ -19,7 +19,7 @@ const UNPACKING_COHORTS: u64 = 64;
 const ADDING_CELLS: u64 = 4;
 /// Many cells outgrow the processor's nearest cache. With this many, each takes twice as long to compare.
 const CACHED_CELLS: u64 = 40;
-/// A table that outgrows the caches, and is copied after each snapshot, costs this much more for each total.
+/// A table that outgrows the caches, and is copied after each checkpoint, costs this much more for each total.
 const TOTAL_WORK: u64 = 4;
 /// Records are copied a few times on their way to a block, at this cost for each bit.
 const RECORD_BIT_WORK: u64 = 32;
@@ -28,7 +28,7 @@ const STORING_WORK: u64 = 1 << 14;
 /// Measured on one server core: see `journal/oblivious-counting.md`.
 const WORK_PER_SECOND: u64 = 500_000_000_000;
 const SORTED_BYTES_PER_SECOND: u64 = 30_000_000;
-/// Each window is a part of every snapshot, however small its table. This much is charged for that.
+/// Each window is a part of every checkpoint, however small its table. This much is charged for that.
 const WINDOW_BYTES: u64 = 128 << 10;
 /// A large job has up to two open windows, and each keeps up to 4 MiB of cells in memory until they are a chunk.
 const OPEN_CELLS_BYTES: u64 = 8 << 20;
@@ -83,7 +83,7 @@ impl ServerCost {
     pub const MAX_WORK: u64 = 1 << 21;
     /// The most [`disk_bytes`](Self::disk_bytes) in one offer.
     pub const MAX_DISK_BYTES: u64 = 32 << 30;
-    /// The most [`memory_bytes`](Self::memory_bytes) in one offer. It also bounds the pause in which a snapshot is taken.
+    /// The most [`memory_bytes`](Self::memory_bytes) in one offer. It also bounds the pause in which a checkpoint is taken.
     pub const MAX_MEMORY_BYTES: u64 = 128 << 20;
 
     /// Whether an offer may cost this much.

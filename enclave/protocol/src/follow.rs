@@ -22,9 +22,8 @@ pub struct LogUpdate {
     pub entries: Vec<Bytes>,
 }
 
-/// New entries and a new time, proven to be what the witnesses cosigned. It can be encoded only so that it can
-/// pass through the Raft log of an aggregator's hosts. No enclave takes one from outside.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// New entries and a new time, proven to be what the witnesses cosigned.
+#[derive(Clone, Debug)]
 pub struct Advance {
     pub(crate) from: u64,
     pub(crate) time: u64,
@@ -91,18 +90,5 @@ impl Advance {
     /// The checkpoint's witnessed time.
     pub fn time(&self) -> u64 {
         self.time
-    }
-
-    /// The same news, in pages of at most `entries` entries. Only the last moves the time, so that nobody takes
-    /// the first part of the log for the whole of it.
-    pub fn pages(self, entries: usize) -> Vec<Self> {
-        let pages = (self.from..).step_by(entries).zip(self.entries.chunks(entries));
-        let mut pages: Vec<_> =
-            pages.map(|(from, entries)| Self { from, time: 0, entries: entries.to_vec() }).collect();
-        match pages.last_mut() {
-            Some(last) => last.time = self.time,
-            None => pages.push(self),
-        }
-        pages
     }
 }

@@ -8,7 +8,7 @@ use tlog::Hash;
 
 use crate::{MlKemKey, PublicKey, Slots, Subject, Trust, chip_id, encode};
 
-/// A group of aggregator replicas. It says where to send things, and is never a reason to trust them.
+/// A shard, or the group that serves it. It says where to send things, and is never a reason to trust them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u32);
 
@@ -32,7 +32,7 @@ pub struct KeyTerms {
 pub struct Key {
     /// What the quote vouches for.
     pub terms: KeyTerms,
-    /// The chip of one of the group's replicas. Its certificate is an entry of its own, which phones keep.
+    /// The chip of the node that quoted it. Its certificate is an entry of its own, which phones keep.
     pub chip: Hash,
     /// That chip's report, over [`KeyTerms::digest`].
     pub report: Report,

@@ -13,7 +13,7 @@ use crate::{Malformed, Receipt, Slots};
 pub const UPLOADS_PATH: &str = "/v1/uploads";
 /// `POST` a [`KeyRequest`]; the answer is a [`Key`](crate::Key).
 pub const KEYS_PATH: &str = "/v1/keys";
-/// `GET` a replica's [`ChipEvidence`](crate::ChipEvidence).
+/// `GET` a node's [`ChipEvidence`](crate::ChipEvidence).
 pub const CHIP_PATH: &str = "/v1/chip";
 /// `POST` the [`REMINDER`]; the answer is a [`ReminderAnswer`].
 pub const REMINDER_PATH: &str = "/v1/reminder";
@@ -43,7 +43,7 @@ pub const MAX_BUNDLE_UPLOADS: usize = 1024;
 /// The largest encoded bundle.
 pub const MAX_BUNDLE_BYTES: usize = 1 << 20;
 
-/// Uploads, as phones sent them. Sending a batch twice, or to two replicas at once, is harmless.
+/// Uploads, as phones sent them. Sending a batch twice, or to two nodes at once, is harmless.
 pub type Batch = Vec<Bytes>;
 
 /// Decodes a batch without copying its uploads. Nothing is named by a batch's hash, so any spelling will do.
@@ -67,18 +67,15 @@ pub enum Outcome {
     Retry,
 }
 
-/// With this a front asks every replica, several times a second, how it is. Only a host of version 0.1 reads it, and takes it for
-/// a front that phones cannot reach. So that host closes no slot too soon.
-pub const REMINDER: Reminder = (false, None, false);
-/// Its form. A front of version 0.1 sends other values.
-pub type Reminder = (bool, Option<Hash>, bool);
+/// With this a front asks every node, several times a second, how it is. Nobody reads it.
+pub const REMINDER: [u8; 3] = [0; 3];
 
-/// A replica's answer to a [`REMINDER`]. It does not wait for the disk.
+/// A node's answer to a [`REMINDER`]. It does not wait for the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReminderAnswer {
-    /// Whether the replica leads a quorum, or follows a leader, just now. If so its batches are in good hands.
+    /// Whether the node can save uploads just now.
     pub has_quorum: bool,
-    /// The replica's witnessed time. A front whose own is far behind must not show phones its hour.
+    /// The node's witnessed time. A front whose own is far behind must not show phones its hour.
     pub time: u64,
 }
 

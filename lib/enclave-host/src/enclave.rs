@@ -103,7 +103,7 @@ impl Enclave {
     }
 
     /// Hangs up on the enclave if it stops answering, which [`ended`](Self::ended) then reports. Otherwise a host whose enclave
-    /// had frozen would go on leading its group, and nothing would be counted.
+    /// had frozen would go on taking uploads, and none would be opened.
     pub fn watch(&self) -> io::Result<()> {
         let (enclave, socket) = (self.clone(), lock(&self.0.socket).try_clone()?);
         let silent_ticks = Arc::new(AtomicU32::new(0));
@@ -190,7 +190,7 @@ impl Call {
         lock(&self.enclave.0.lanes).idle.extend(self.lane.take());
         match answer {
             Ok(answer) => parse(&answer).map(Step::Done),
-            // To a replica that is reading its own disk, this kind of error means that the disk is damaged.
+            // To a node that is reading its own disk, this kind of error means that the disk is damaged.
             Err(why @ Refusal::Unsealing(_)) => Err(io::Error::new(io::ErrorKind::InvalidData, why)),
             Err(why) => Err(io::Error::other(why)),
         }
@@ -242,9 +242,7 @@ pub fn out_of_turn() -> io::Error {
 }
 
 fn ended() -> io::Error {
-    io::Error::other(
-        "the enclave has stopped, or has not answered for five seconds; start this replica again",
-    )
+    io::Error::other("the enclave has stopped, or has not answered for five seconds; start this node again")
 }
 
 fn parse<T: DeserializeOwned>(message: &[u8]) -> io::Result<T> {

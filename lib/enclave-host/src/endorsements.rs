@@ -74,7 +74,7 @@ impl Chip {
     /// Adds its gauge, once the ledger has said how long it is endorsed.
     pub fn measure(&self, metrics: &mut Metrics) {
         if let Some(days) = *self.days_endorsed.borrow() {
-            let help = "For how long this replica's chip is endorsed, from the start of today.";
+            let help = "For how long this node's chip is endorsed, from the start of today.";
             metrics.gauge("chip_endorsed_for_seconds", help, u64::from(days) * 24 * 3600);
         }
     }

@@ -10,12 +10,11 @@ use std::{
 
 use aggregator::{
     Request,
-    api::{KeyringSummary, SealingKeyId, Setup, Started},
+    api::{KeyringSummary, NODES, Reserved, SealingKeyId, Setup, Started},
 };
 use anyhow::Context;
 use bytes::Bytes;
-use protocol::{Day, Endorsement, GroupId, Hash, PublicKey, Slot};
-use serde::{Deserialize, Serialize};
+use protocol::{Endorsement, Hash, PublicKey, Slot};
 use tokio::{
     sync::{Mutex, watch},
     task::spawn_blocking,
@@ -24,7 +23,7 @@ use tokio::{
 use crate::Enclave;
 
 /// Names a key in a keyring.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyName {
     /// A sealing key.
     Sealing(SealingKeyId),
@@ -62,11 +61,11 @@ impl KeyringFile {
     pub fn start_enclave(
         path: &Path,
         socket: UnixStream,
-        group: GroupId,
         chip_endorsements: Vec<Endorsement>,
     ) -> anyhow::Result<(Enclave, Started)> {
         let cannot_use = || format!("cannot use the keyring in {}; check the disk", path.display());
-        let setup = Setup { group, keyring: Self::read(path).with_context(cannot_use)?, chip_endorsements };
+        let setup =
+            Setup { group: NODES, keyring: Self::read(path).with_context(cannot_use)?, chip_endorsements };
         let (enclave, started) = Enclave::start(socket, &setup).context("cannot start the enclave")?;
         enclave.watch()?;
         if let Some(sealed) = setup.keyring.filter(|_| !started.kept_keyring) {
@@ -91,11 +90,11 @@ impl KeyringFile {
         *self.writing_since.borrow()
     }
 
-    /// Has the enclave drop the sealing keys of the days before `drop_before`, and syncs what it then holds.
-    pub async fn save(&self, drop_before: Day) -> io::Result<()> {
+    /// Syncs what the enclave holds, if its keys have changed.
+    pub async fn save(&self) -> io::Result<()> {
         let mut has_written = self.has_written.clone().lock_owned().await;
         let (sealed, summary): (Bytes, KeyringSummary) =
-            self.enclave.call(Request::SaveKeyring { drop_before }).await?;
+            self.enclave.call(Request::SaveKeyring(Reserved::default())).await?;
         let (path, synced, writing_since) =
             (self.path.clone(), self.synced.clone(), self.writing_since.clone());
         // The lock goes with the write, which runs to its end even if our caller gives up.
@@ -116,7 +115,7 @@ impl KeyringFile {
     /// Syncs what the enclave holds, even if its keys have the names of those on the disk.
     pub async fn rewrite(&self) -> io::Result<()> {
         *self.has_written.lock().await = false;
-        self.save(Day(0)).await
+        self.save().await
     }
 
     /// The sealed keyring at `path`, if there is one. Copies that a crash left are deleted, or their keys would never expire.

@@ -1,4 +1,4 @@
-//! What every host does for an aggregator's enclave, which has no network, disk or clock of its own.
+//! What a node does as the host of an enclave, which has no network, disk or clock of its own.
 //!
 //! A host sees no phone's counts, and nothing here protects privacy.
 

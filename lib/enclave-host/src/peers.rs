@@ -18,7 +18,7 @@ use tokio::{
 };
 use transport::{ACCEPT_PAUSE, Dialer, Identity, PlainText, Stream};
 
-use crate::{Call, KeyName, Step, out_of_turn};
+use crate::{Call, Step, out_of_turn};
 
 /// For two round trips: TCP's and TLS's.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,19 +31,19 @@ const MAX_HELLO_BYTES: usize = 512;
 const MAX_CONNECTIONS: usize = 256;
 const READ_BYTES: usize = 256 << 10;
 
-/// What a host dials another for.
+/// What a host dials another for. A variant is encoded by its place, and hosts of two releases meet during an update.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Wanted {
-    /// The keyring of another enclave than the one with this nonce, if it holds the key. With no key, if its time is fresh.
-    Keys(Hash, Option<KeyName>),
+    /// Nobody asks for it.
+    Reserved0,
     /// A partial aggregate.
     Partial(PartialId),
     /// A sealed chunk of a large job's cells.
     Chunk(Hash),
-    /// To give the keyring of the enclave with this nonce to another enclave.
-    ToGiveKeys(Hash),
-    /// The word of another host than that of the enclave with this nonce, that it has the key on its disk.
-    Synced(Hash, KeyName),
+    /// Nobody asks for it.
+    Reserved3,
+    /// Nobody asks for it.
+    Reserved4,
     /// Something of one of a node's keyrings.
     OfNode {
         /// The node that is meant, since an address may have passed to another.

@@ -17,7 +17,7 @@ use crate::{
 
 /// A large job's cells are sorted in this much of the enclave's memory, and through the disk if there are more.
 const SORT_MEMORY_BYTES: usize = 32 << 20;
-/// Syncing as we go keeps the Raft log's own fsync from queueing behind a gigabyte of tiles.
+/// Syncing as we go keeps the store's own fsync from queueing behind a gigabyte of tiles.
 const BYTES_PER_SYNC: usize = 8 << 20;
 
 /// A release that is ready to be drafted.
@@ -109,7 +109,7 @@ pub async fn prepare(
     }
 }
 
-/// Why `folder` cannot take so many more `bytes`, if it cannot. A sort that filled the disk would end the replica.
+/// Why `folder` cannot take so many more `bytes`, if it cannot. A sort that filled the disk would end the node.
 fn lack_of_room(folder: &Path, bytes: u64) -> Option<String> {
     let free = rustix::fs::statvfs(folder).map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize)).ok()?;
     let (needed_mb, free_mb) = (bytes.div_ceil(1 << 20), free >> 20);
@@ -157,7 +157,7 @@ impl Search {
                 }
                 Err(why) if self.untried.is_empty() && !self.has_reached_one => {
                     return Err(format!(
-                        "group {group} gave no partial; the last replica asked was {address}: {why}"
+                        "group {group} gave no partial; the last node asked was {address}: {why}"
                     )
                     .into());
                 }

@@ -1,6 +1,6 @@
 //! Bytes that only grow, and that are too many for memory: they move to the disk in immutable chunks.
 //!
-//! The host stores each chunk once, as a part of a snapshot, and deletes it when no snapshot names it any more. A long release
+//! The host stores each chunk once, as a part of a checkpoint, and deletes it when no checkpoint names it any more. A long release
 //! can keep a chunk for months. So it is not sealed under the day's sealing key, which could then not be dropped, but under a
 //! secret that belongs to its log and is erased with it.
 
@@ -94,7 +94,7 @@ impl ChunkLog {
         self.pages.iter().map(|page| &page[..]).chain([&self.page[..]])
     }
 
-    /// Marks the tail as secret again, for the taint check, after it has been through a snapshot.
+    /// Marks the tail as secret again, for the taint check, after it has been through a checkpoint.
     pub fn classify(&mut self) {
         for page in &mut self.pages {
             let mut bytes = page.to_vec();
@@ -102,10 +102,6 @@ impl ChunkLog {
             *page = bytes.into();
         }
         constant_time::classify(&mut self.page);
-    }
-
-    pub fn takes_disk(&self) -> bool {
-        self.chunks.iter().any(|chunk| chunk.pages.is_none())
     }
 
     /// Frees the memory of the chunks with these names.

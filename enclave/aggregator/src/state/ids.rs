@@ -1,10 +1,8 @@
 //! What makes uploads idempotent (P1): one table for each day, of the uploads that were counted and the tokens that they
-//! spent. It belongs to the group and not to a key, because a group can have two keys in one day.
+//! spent. It belongs to the shard and not to a key, because a shard can have two keys in one day.
 //!
 //! The table is in memory. Its fingerprints also go, in order of arrival, into a log whose chunks are kept only on disk.
-//! A snapshot writes each chunk once, and a restore builds the table from them again.
-
-mod replica;
+//! A checkpoint writes each chunk once, and a load builds the table from them again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,24 +17,22 @@ use sha2::{Digest, Sha256};
 use super::chunks::ChunkLog;
 use crate::{
     api::{PartName, Refusal},
+    checkpoint::{Part, Parts},
     seal::{Secret, parse},
-    snapshot::{Part, Parts},
 };
 
 #[derive(Default)]
 pub(crate) struct Ids {
-    /// Earlier days have been forgotten, so they take no more uploads, even under a key made since.
-    first_day: Option<Day>,
     days: BTreeMap<Day, DayIds>,
-    /// The chunks of a restored state that the host has yet to show it.
+    /// The chunks of a loaded state that the host has yet to show it.
     unindexed: Mutex<BTreeSet<Hash>>,
 }
 
 /// It encodes without its table, and without the chunks from which that is restored.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DayIds {
-    /// The key of the fingerprints. It decides verdicts, so every replica has the same. It is secret, because phones
-    /// can grind the ids of uploads and choose the nonces of tokens.
+    /// The key of the fingerprints. It is secret, because phones can grind the ids of uploads and
+    /// choose the nonces of tokens.
     key: Secret,
     count: usize,
     log: ChunkLog,
@@ -45,15 +41,11 @@ pub(crate) struct DayIds {
 }
 
 impl Ids {
-    pub fn has_forgotten(&self, day: Day) -> bool {
-        Some(day) < self.first_day
-    }
-
     pub fn last_day(&self) -> Option<Day> {
         self.days.keys().next_back().copied()
     }
 
-    /// The table of `day`, which must not have been forgotten. A new one derives its key from `storage_secret`.
+    /// The table of `day`. A new one derives its key from `storage_secret`.
     pub fn on(&mut self, day: Day, storage_secret: &Secret) -> Result<&mut DayIds, Refusal> {
         self.require_every_chunk()?;
         Ok(self.days.entry(day).or_insert_with(|| DayIds {
@@ -72,7 +64,7 @@ impl Ids {
     }
 
     pub fn capture(&self, parts: &mut Vec<Part>) {
-        parts.push(Part::of((self.first_day, Vec::from_iter(self.days.keys().copied()))));
+        parts.push(Part::of(Vec::from_iter(self.days.keys().copied())));
         for ids in self.days.values() {
             let (key, log) = (ids.key.clone(), ids.log.clone());
             parts.push(Part::of(DayIds { key, log, count: ids.count, table: IdTable::default() }));
@@ -84,7 +76,7 @@ impl Ids {
 
     /// The inverse of [`Self::capture`]. The chunks are given to [`Self::index`] afterwards.
     pub fn restore(parts: &mut dyn Parts) -> Result<Self, Refusal> {
-        let (first_day, listed): (_, Vec<Day>) = parse(&parts.next()?)?;
+        let listed: Vec<Day> = parse(&parts.next()?)?;
         let (mut days, mut unindexed) = (BTreeMap::new(), BTreeSet::new());
         for day in listed {
             let ids: DayIds = parse(&parts.next()?)?;
@@ -92,7 +84,7 @@ impl Ids {
             unindexed.extend(ids.log.chunks().iter().map(|chunk| chunk.name));
             days.insert(day, ids);
         }
-        Ok(Self { first_day, days, unindexed: Mutex::new(unindexed) })
+        Ok(Self { days, unindexed: Mutex::new(unindexed) })
     }
 
     /// Puts the fingerprints of the chunk `name` back into their table. Several threads may do this at once.

@@ -3,8 +3,6 @@
 mod chunks;
 mod counts;
 mod ids;
-mod late;
-mod replica;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,32 +18,28 @@ use zeroize::Zeroizing;
 pub(crate) use self::{
     chunks::Chunk,
     counts::{JobWindow, Partial},
-    late::Late,
 };
 use self::{counts::Counts, ids::Ids};
 use crate::{
     api::{PartialId, Refusal, Uses},
+    checkpoint::{Part, Parts},
     intake::covers,
     log::Log,
     seal::{Secret, parse},
-    snapshot::{Part, Parts},
 };
 
 pub(crate) struct State {
     pub log: Log,
-    /// The hash of the root from which a node loaded it, for as long as it is unchanged.
+    /// The hash of the root from which it was loaded, for as long as it is unchanged.
     pub mark: Option<Hash>,
-    /// For a replica: the witnessed checkpoint of the catalog's entries, as a signed note. It is empty at first.
-    pub checkpoint: String,
     pub ids: Ids,
     /// For each upload key that has been sent anything that a release may still need.
     keys: BTreeMap<PublicKey, Counts>,
-    /// The slots that take no more uploads, of the days whose ids are not forgotten.
+    /// The slots that take no more uploads.
     closed: BTreeSet<(Slot, PublicKey)>,
-    late: Late,
 }
 
-/// Opened uploads that share a header, with what a replica needs to count them without the upload key.
+/// Opened uploads that share a header, with what a state needs to count them without the upload key.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Records {
     pub header: Header,
@@ -59,15 +53,7 @@ pub(crate) struct Records {
 
 impl State {
     pub fn new(log: Log) -> Self {
-        Self {
-            log,
-            mark: None,
-            checkpoint: String::new(),
-            ids: Ids::default(),
-            keys: BTreeMap::new(),
-            closed: BTreeSet::new(),
-            late: Late::default(),
-        }
+        Self { log, mark: None, ids: Ids::default(), keys: BTreeMap::new(), closed: BTreeSet::new() }
     }
 
     /// Counts each upload whose token, or whose id if it needs none, is new to its day.
@@ -77,7 +63,7 @@ impl State {
         let Records { header, readers, storage_secret, bytes } = records;
         let offer =
             self.offer_of(&header).ok_or(Refusal::because("the enclave's ledger lacks a section's offer"))?;
-        if is_closed(&self.closed, &self.ids, &header.key, header.slot) {
+        if self.closed.contains(&(header.slot, header.key)) {
             return Err(Refusal::because("a section is of a slot that this state has closed"));
         }
         let mut bytes = Zeroizing::new(Vec::from(bytes));
@@ -101,16 +87,18 @@ impl State {
             self.closed.insert((slot, key));
             if let Some(counts) = self.keys.get_mut(&key) {
                 counts.close(slot);
-                counts.count_leftovers(|waiting, _| waiting == slot);
             }
         }
         self.mark = None;
-        self.forget_what_no_release_needs();
+        let catalog = self.log.catalog();
+        self.keys.values_mut().for_each(|counts| counts.retain(|window| is_needed(&catalog, window)));
+        self.keys.retain(|_, counts| !counts.is_empty());
     }
 
     /// The partial aggregate `id`, if the build `requester` may have it.
     pub fn partial(&self, id: PartialId, requester: Hash) -> Result<Partial, Refusal> {
-        let not_ready = || Refusal::because("by this group's ledger, that release cannot be computed now");
+        self.require_named_for(id)?;
+        let not_ready = || Refusal::because("by the enclave's ledger, that release cannot be computed now");
         let catalog = self.log.catalog();
         let logged = catalog.jobs().get(&id.job).ok_or_else(not_ready)?;
         let release = logged.job.scheduled(id.slots).ok_or_else(not_ready)?;
@@ -129,7 +117,7 @@ impl State {
 
     /// Fails unless this is the checkpoint that the key's last frozen close in the range names, and that builds on the earlier
     /// ones. Any other state may lack uploads that were acknowledged. This guards against accidents: privacy does not need it.
-    pub fn require_named_for(&self, id: PartialId) -> Result<(), Refusal> {
+    fn require_named_for(&self, id: PartialId) -> Result<(), Refusal> {
         let (catalog, mut is_named, mut is_whole) = (self.log.catalog(), false, true);
         for slot in catalog.key(&id.key).into_iter().flat_map(|(key, _)| key.slots.within(id.slots).iter()) {
             let closing = catalog.closing(&id.key, slot);
@@ -183,17 +171,6 @@ impl State {
         }
         Ok(())
     }
-
-    /// Returns whether any chunk on the host's disk was dropped.
-    fn forget_what_no_release_needs(&mut self) -> bool {
-        let catalog = self.log.catalog();
-        let mut dropped_chunks = false;
-        for counts in self.keys.values_mut() {
-            dropped_chunks |= counts.retain(|job, window| is_needed(&catalog, (*job, *window)));
-        }
-        self.keys.retain(|_, counts| !counts.is_empty());
-        dropped_chunks
-    }
 }
 
 /// Whether a release may still need the counts of this job's window.
@@ -201,11 +178,6 @@ pub(crate) fn is_needed(catalog: &Catalog, (job, window): JobWindow) -> bool {
     // The catalog may be behind the one under which a checkpoint was made.
     let Some(logged) = catalog.jobs().get(&job) else { return true };
     logged.job.schedule_during(window).iter().any(|release| catalog.standing(logged, release).needs_counts())
-}
-
-/// A day whose ids are forgotten takes no upload again, under any key, since a retry could no longer be recognised.
-fn is_closed(closed: &BTreeSet<(Slot, PublicKey)>, ids: &Ids, key: &PublicKey, slot: Slot) -> bool {
-    closed.contains(&(slot, *key)) || ids.has_forgotten(slot.day())
 }
 
 impl Records {

@@ -96,7 +96,9 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     world.log_offer(&[naming_rogue, rogue_s_own], &[&job]);
     let closing = Closing::Frozen { mark: ROGUE, uploads: 0 };
     world.log(Entry::Close(Close { key: public, slots: hour(0), closing }));
-    node.close(&mut world, &[0]);
+    let closing = Closing::Frozen { mark: Hash::of(&node.close(&mut world, &[0]).root()), uploads: 0 };
+    world.log(Entry::Close(Close { key: new, slots: hour(0), closing }));
+    node.follow(&world);
 
     assert_eq!(shows(&node, node.key, job.id(), ROGUE), not_a_reader());
     assert_eq!(shows(&node, node.key, job.id(), GENUINE), Ok(true));

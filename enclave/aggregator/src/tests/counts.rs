@@ -87,7 +87,7 @@ fn a_checkpoint_holds_no_counts_that_no_release_needs() {
         let secret = node.enclave.keyring().sealing_key(node.secret()).unwrap();
         let first = node.checkpoint(STATE, &[]).unwrap().parts.remove(0).1;
         let (_, keys): (Vec<(Slot, PublicKey)>, Vec<PublicKey>) =
-            secret.open_value(Purpose::SnapshotPart, &first).unwrap();
+            secret.open_value(Purpose::CheckpointPart, &first).unwrap();
         !keys.is_empty()
     };
     nodes[0].save_all(&[world.upload(SHARD, 0, &[(0, 1)])]);

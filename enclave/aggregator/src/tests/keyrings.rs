@@ -66,7 +66,7 @@ fn a_partial_passes_only_between_chips_that_are_endorsed_for_its_keys_day() {
     {
         endorse(&node.enclave, &world, givers);
         endorse(&taker, &world, takers);
-        let fetch = |host: &mut dyn Host| taker.fetch_partial(STATE, key, id, host);
+        let fetch = |host: &mut dyn Host| taker.fetch_partial(key, id, host);
         assert_eq!(connect(&node.enclave, Request::GivePartial(STATE, id), fetch).is_ok(), passes);
     }
 }
@@ -83,7 +83,7 @@ fn a_state_that_is_swapped_during_a_request_gives_a_retired_chip_no_partial() {
 
     // The request waits for an empty state, in an enclave that knows of no key's day. Meanwhile the true one takes its id.
     node.begin(SWAPPED);
-    let fetch = |host: &mut dyn Host| retired.fetch_partial(STATE, key, id, host).is_ok();
+    let fetch = |host: &mut dyn Host| retired.fetch_partial(key, id, host).is_ok();
     let is_given = thread::scope(|scope| {
         let asking = giver.change(SWAPPED, |_| {
             let asking = scope.spawn(|| connect(giver, Request::GivePartial(SWAPPED, id), fetch));
@@ -111,7 +111,7 @@ fn only_the_keys_that_the_host_names_open_uploads() {
 #[test]
 fn an_old_disks_key_is_not_made_usable_by_an_enclave_that_was_left_running_without_it() {
     let (mut world, [serving], _) = collecting(job(DENSE));
-    let (key, (old_disk, _)) = (serving.key, serving.enclave.keyring().save(Day(0)));
+    let (key, (old_disk, _)) = (serving.key, serving.enclave.keyring().save());
     let forgotten = Node::new(&mut world, SHARD);
     forgotten.follow(&world);
     let setup = Setup { group: NODES, keyring: Some(old_disk), chip_endorsements: world.chip_endorsements() };

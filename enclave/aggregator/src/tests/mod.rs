@@ -34,4 +34,7 @@ mod shard;
 pub mod taint;
 #[cfg(test)]
 mod tokens;
+#[cfg(test)]
+mod wire;
+#[cfg_attr(not(test), allow(dead_code, reason = "the taint check uses only a part of it"))]
 mod world;

@@ -113,7 +113,7 @@ fn no_partial_comes_from_a_checkpoint_that_skipped_a_slot_or_from_a_log_that_lac
     let (taker, key) = (start(&world).0, world.catalog.key(&node.key).unwrap().0.clone());
     let gives = |slots| {
         let id = PartialId { key: node.key, job: job.id(), slots };
-        connect(&node.enclave, Request::GivePartial(1, id), |host| taker.fetch_partial(0, &key, id, host))
+        connect(&node.enclave, Request::GivePartial(1, id), |host| taker.fetch_partial(&key, id, host))
             .is_ok()
     };
     for number in 0..4 {
@@ -156,10 +156,10 @@ fn a_retired_chip_gets_no_secret_of_today_and_nothing_of_today_passes_under_one_
     let of_counts =
         |id| node.enclave.keyring().links(id).of_counts(&world.catalog, (job.id(), hour(0))).unwrap();
     let (table, others) = forged.parts.split_last_mut().unwrap();
-    let counts = of_counts(node.secret()).open(Purpose::SnapshotPart, &table.1).unwrap();
-    table.1 = of_counts(old[1]).seal(Purpose::SnapshotPart, &counts);
+    let counts = of_counts(node.secret()).open(Purpose::CheckpointPart, &table.1).unwrap();
+    table.1 = of_counts(old[1]).seal(Purpose::CheckpointPart, &counts);
     for (_, part) in others.iter_mut().filter(|(name, _)| matches!(name, api::PartName::Mutable)) {
-        *part = resealed(node.secret(), old[1], Purpose::SnapshotPart, part);
+        *part = resealed(node.secret(), old[1], Purpose::CheckpointPart, part);
     }
     let hashes = Vec::from_iter(forged.parts.iter().map(|(_, part)| Hash::of(part)));
     forged.manifest =
@@ -215,7 +215,7 @@ fn jn24_a_jobs_counts_are_erased_after_its_last_release_though_a_longer_one_need
 #[test]
 fn a_node_that_has_restarted_opens_nothing_until_its_time_is_fresh() {
     let (world, [node], _) = collecting(job(DENSE));
-    let keyring = Some(node.enclave.keyring().save(Day(0)).0);
+    let keyring = Some(node.enclave.keyring().save().0);
     let setup = Setup { group: NODES, keyring, chip_endorsements: world.chip_endorsements() };
     let restarted = node.with(Enclave::start(world.hardware(GENUINE), setup).unwrap().0);
     assert!(

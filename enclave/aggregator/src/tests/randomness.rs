@@ -12,7 +12,7 @@ use super::{
     world::*,
 };
 use crate::{
-    api::{NODES, SealingKeyId},
+    api::SealingKeyId,
     keyring::Keyring,
     seal::{Purpose, Secret, random},
 };
@@ -43,7 +43,7 @@ fn the_noise_follows_from_nothing_in_the_release_and_the_salt_from_nothing_known
 }
 
 fn empty_keyring() -> Keyring {
-    Keyring::load([0; 32].into(), NODES, None, Default::default()).0
+    Keyring::load([0; 32].into(), None, Default::default()).0
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn an_upload_key_and_its_secrets_are_unguessable_and_independent() {
         let key = keyring.generate_shard_key(SHARD, TODAY.slots(), [GENUINE].into()).unwrap().public;
         let [batches, checkpoints] = [SealingKeyId::of_batches, SealingKeyId::of_checkpoints]
             .map(|id| *keyring.sealing_key(id(&key, TODAY)).unwrap().bytes());
-        [key.0, batches, checkpoints, keyring.host_key()]
+        [key.0, batches, checkpoints]
     };
     for (place, name) in
         ["an upload key", "its sections' secret", "its checkpoints' secret"].into_iter().enumerate()
@@ -71,24 +71,14 @@ fn a_sealing_key_follows_from_nothing_that_the_host_is_told() {
     assert_unguessable("a sealing key", || {
         let mut keyring = empty_keyring();
         let id = keyring.generate_sealing_key(TODAY);
-        ((keyring.host_key(), id), *keyring.sealing_key(id).unwrap().bytes())
+        (id, *keyring.sealing_key(id).unwrap().bytes())
     });
 }
 
 #[test]
-fn what_an_enclave_draws_as_it_starts_is_unguessable_and_independent() {
+fn an_enclaves_nonce_is_unguessable() {
     let world = World::new();
-    let draw = || {
-        let (enclave, started) = start(&world);
-        [started.nonce.0, started.host_key, *enclave.process_secret.bytes()]
-    };
-    for (place, name) in ["the nonce", "the host's key", "the process's secret"].into_iter().enumerate() {
-        assert_unguessable(name, || {
-            let mut others = draw();
-            let secret = std::mem::take(&mut others[place]);
-            (others, secret)
-        });
-    }
+    assert_unguessable("the nonce", || ((), start(&world).1.nonce));
 }
 
 /// Clones share their secrets and every counter, so only the salt keeps two messages from sharing a key and a nonce.

@@ -23,7 +23,7 @@ use super::{
     shard::{Node, SHARD, STATE, Stored, collecting, draft_together},
     world::*,
 };
-use crate::{Host, draft::Drawn, scratch::SealedScratch, snapshot::Part};
+use crate::{Host, checkpoint::Part, draft::Drawn, scratch::SealedScratch};
 
 /// The first shard fills a block and begins another.
 const UPLOADS: [usize; 2] = [Block::RECORDS + 20, 30];

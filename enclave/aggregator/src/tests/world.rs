@@ -1,6 +1,4 @@
-//! All that surrounds an aggregator: a vendor, a witnessed log, a blob store and phones. The host's tests use it too.
-
-#![allow(dead_code, reason = "the enclave's tests and the host's each use a part of it")]
+//! All that surrounds an aggregator: a vendor, a witnessed log, a blob store and phones.
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -138,7 +138,7 @@ impl Deployment {
             self.sealing_keys.push((family, SealingKeyId::of_checkpoints(&terms.public, TODAY)));
         }
         let (keyring, _): (Bytes, KeyringSummary) =
-            machine.call(Request::SaveKeyring { drop_before: Day(0) }).unwrap();
+            machine.call(Request::SaveKeyring(Default::default())).unwrap();
         self.keyrings.push((family, keyring));
         entries
     }

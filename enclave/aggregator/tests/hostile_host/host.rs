@@ -226,7 +226,7 @@ impl<'a> HostileHost<'a> {
 
     fn save_keyring(&mut self) -> Option<()> {
         let machine = self.any_state()?.machine;
-        let (keyring, _): (_, KeyringSummary) = machine.call(Request::SaveKeyring { drop_before: Day(0) })?;
+        let (keyring, _): (_, KeyringSummary) = machine.call(Request::SaveKeyring(Default::default()))?;
         self.keyrings.push((machine.family, keyring));
         Some(())
     }

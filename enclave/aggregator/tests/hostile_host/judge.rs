@@ -7,7 +7,7 @@ use aggregator::{
     api::{KeyringSummary, LOG, Sealed, Uses},
 };
 use bytes::Bytes;
-use protocol::{AttestedRelease, Day, Entry, Hash, Job, PublicKey, ReleaseEntry, Slot, Slots, decode};
+use protocol::{AttestedRelease, Entry, Hash, Job, PublicKey, ReleaseEntry, Slot, Slots, decode};
 
 use crate::{
     deployment::{Contents, Deployment, STRANGER},
@@ -89,7 +89,7 @@ impl<'a> Judge<'a> {
     pub fn check_draft(&mut self, machine: &Machine, entry: ReleaseEntry, numbers: Sealed) {
         let job = self.deployment.jobs.iter().find(|job| job.id() == entry.job).unwrap();
         let (keyring, _): (Bytes, KeyringSummary) =
-            machine.unseen().call(Request::SaveKeyring { drop_before: Day(0) }).unwrap();
+            machine.unseen().call(Request::SaveKeyring(Default::default())).unwrap();
         let (machine, _) = Machine::start(self.deployment, machine.family, Some(keyring), View::default());
         let mut fork = Ledger { entries: Vec::new(), time: self.deployment.ledger.time };
         fork.append(Entry::Job(Job::clone(job)));

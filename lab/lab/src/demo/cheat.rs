@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use aggregator::{Request, api::NODES};
+use aggregator::Request;
 use anyhow::{Context, Result};
 use axum::{
     Router,
@@ -107,7 +107,7 @@ async fn draw_key(stage: &Stage, honest: &MachineFolder) -> Result<Key> {
     let (_process, socket) = tee_emulator::launch(&tee_emulator::Config { binary, trust, ..chip })?;
     let keyring = folder.path().join("keyring");
     let (enclave, _) =
-        spawn_blocking(move || KeyringFile::start_enclave(&keyring, socket, NODES, Vec::new())).await??;
+        spawn_blocking(move || KeyringFile::start_enclave(&keyring, socket, Vec::new())).await??;
     let slots = Slot::at(stage.clock.now()).day().slots();
     let KeyTerms { public, .. } =
         enclave.call(Request::GenerateShardKey { shard: GROUP, slots, readers: [].into() }).await?;

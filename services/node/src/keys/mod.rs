@@ -22,13 +22,10 @@ use std::{
     time::Duration,
 };
 
-use aggregator::{
-    Request,
-    api::{KeyringSummary, NODES},
-};
+use aggregator::{Request, api::KeyringSummary};
 use anyhow::{Context as _, ensure};
 use enclave_host::{Chip, Enclave, KeyringFile, is_unknown_request, peers::Pass};
-use protocol::{ChipEvidence, Day, Hash, Trust};
+use protocol::{ChipEvidence, Hash, Trust};
 use segment::NodeId;
 use tokio::{
     sync::{Mutex, watch},
@@ -160,7 +157,7 @@ impl Build {
         let from = path.clone();
         let (enclave, started) = spawn_blocking(move || {
             platform::create_folder(&from.with_file_name(""))?;
-            KeyringFile::start_enclave(&from, socket, NODES, Vec::new())
+            KeyringFile::start_enclave(&from, socket, Vec::new())
         })
         .await??;
         let build = Arc::new(Self {
@@ -209,7 +206,7 @@ impl Build {
     async fn sync(&self) -> io::Result<KeyringSummary> {
         let held = self.describe().await?;
         if !has_same_keys(&held, &self.file.synced()) {
-            timeout(SYNC_TIMEOUT, self.file.save(Day(0))).await??;
+            timeout(SYNC_TIMEOUT, self.file.save()).await??;
         }
         self.holdings
             .send_modify(|holdings| _ = holdings.synced.insert(self.node, self.file.synced().clone()));

@@ -1,5 +1,5 @@
 //! How many phones' uploads came too late, for the alert on that. Anyone can send a late upload again, or seal another, and a
-//! front cannot tell. So they are counted here, once for each token and day. Nothing else depends on this, and no snapshot holds it.
+//! front cannot tell. So they are counted here, once for each token and day. Nothing else depends on this, and no checkpoint holds it.
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,7 @@
-//! Snapshots: a state as sealed parts that the host stores.
+//! Checkpoints: a state as sealed parts that the host stores.
 //!
-//! A snapshot is one object. It is captured between two commands, and a sealed manifest fixes each part's place and hash.
-//! Otherwise the host could restore new counts with old ids, and have one upload counted again and again.
+//! A checkpoint is one object. It is captured between two sections, and a sealed manifest fixes each part's place and hash.
+//! Otherwise the host could load new counts with old ids, and have one upload counted again and again.
 //!
 //! Which parts there are, their sizes, and which are written again all follow from the ledger and from how many uploads
 //! arrived, never from what they held.
@@ -14,6 +14,8 @@ use zeroize::Zeroizing;
 use crate::{
     Enclave, Host,
     api::{Ask, PartName, ROOT_VERSION, Refusal, Sealed, SealingKeyId, StateId},
+    log::Log,
+    ratchet::Links,
     seal::{Purpose, Secret, encode_secret, parse},
     state::{Chunk, JobWindow, State, is_needed},
 };
@@ -26,7 +28,7 @@ pub(crate) enum Part {
     Chunk(PartName, Chunk),
 }
 
-/// Gives a snapshot's mutable parts in turn, each checked against the manifest.
+/// Gives a checkpoint's mutable parts in turn, each checked against the manifest.
 pub(crate) trait Parts {
     fn next(&mut self) -> Result<Zeroizing<Vec<u8>>, Refusal>;
 
@@ -37,10 +39,11 @@ pub(crate) trait Parts {
 }
 
 /// The parts as the host gives them.
-struct Stored<'a, F> {
+struct Stored<'a> {
     hashes: std::vec::IntoIter<Hash>,
-    secret: &'a Secret,
-    secret_of_counts: F,
+    secret: Secret,
+    links: Links,
+    log: &'a Log,
     host: &'a mut dyn Host,
 }
 
@@ -57,10 +60,25 @@ impl Enclave {
             state.finish(close);
             key.require_for(state.last_day()).map(|()| state.capture())
         })??;
-        let mut links = self.keyring().links(key);
-        let manifest =
-            store_parts(parts, &secret, |window| links.of_counts(&self.log.catalog(), window), host)?;
-        Ok(Sealed { key, bytes: secret.seal_value(Purpose::CheckpointManifest, &manifest) })
+        let (mut links, mut hashes) = (self.keyring().links(key), Vec::new());
+        let mut wanted: usize = host.ask(Ask::Listed(parts.iter().map(Part::name).collect()))?;
+        for (place, part) in parts.into_iter().enumerate() {
+            let sealed = match part {
+                Part::Chunk(..) if place < wanted => continue,
+                Part::Chunk(_, chunk) => {
+                    chunk.seal().ok_or(Refusal::because("the host has that chunk already"))?
+                }
+                Part::Mutable(window, encode) => {
+                    let of_counts = window.map(|it| links.of_counts(&self.log.catalog(), it)).transpose()?;
+                    let sealed =
+                        of_counts.as_ref().unwrap_or(&secret).seal(Purpose::CheckpointPart, &encode());
+                    hashes.push(Hash::of(&sealed));
+                    sealed
+                }
+            };
+            wanted = host.ask(Ask::Store(sealed))?;
+        }
+        Ok(Sealed { key, bytes: secret.seal_value(Purpose::CheckpointManifest, &hashes) })
     }
 
     pub(crate) fn load(&self, root: Option<Bytes>, host: &mut dyn Host) -> Result<State, Refusal> {
@@ -71,80 +89,39 @@ impl Enclave {
         let Sealed { key, bytes } =
             parse(fields.ok_or(Refusal::because("this build does not know the checkpoint's version"))?)?;
         let secret = self.keyring().sealing_key(key)?;
-        let (hashes, mut links) =
-            (secret.open_value(Purpose::CheckpointManifest, &bytes)?, self.keyring().links(key));
-        let secret_of_counts = |window| {
-            let catalog = self.log.catalog();
-            is_needed(&catalog, window).then(|| links.of_counts(&catalog, window)).transpose()
-        };
-        restore_parts(&mut state, hashes, &secret, secret_of_counts, host)?;
+        let hashes: Vec<Hash> = secret.open_value(Purpose::CheckpointManifest, &bytes)?;
+        let links = self.keyring().links(key);
+        state.restore(&mut Stored { hashes: hashes.into_iter(), secret, links, log: &self.log, host })?;
         // A retired chip knows old secrets. It must not make up counts of a later day, whose readers it would choose.
         key.require_for(state.last_day())?;
         Ok(state)
     }
 }
 
-/// Gives the host the parts that it lacks. Returns the hash of each mutable one, as it was sealed.
-pub(crate) fn store_parts(
-    parts: Vec<Part>,
-    secret: &Secret,
-    mut secret_of_counts: impl FnMut(JobWindow) -> Result<Secret, Refusal>,
-    host: &mut dyn Host,
-) -> Result<Vec<Hash>, Refusal> {
-    let mut hashes = Vec::new();
-    let mut wanted: usize = host.ask(Ask::Listed(parts.iter().map(Part::name).collect()))?;
-    for (place, part) in parts.into_iter().enumerate() {
-        let sealed = match part {
-            Part::Chunk(..) if place < wanted => continue,
-            Part::Chunk(_, chunk) => {
-                chunk.seal().ok_or(Refusal::because("the host has that chunk already"))?
-            }
-            Part::Mutable(window, encode) => {
-                let secret = window.map_or_else(|| Ok(secret.clone()), &mut secret_of_counts)?;
-                let sealed = secret.seal(Purpose::SnapshotPart, &encode());
-                hashes.push(Hash::of(&sealed));
-                sealed
-            }
-        };
-        wanted = host.ask(Ask::Store(sealed))?;
-    }
-    Ok(hashes)
-}
-
-/// The inverse of [`store_parts`], for a state that has only its catalog.
-pub(crate) fn restore_parts(
-    state: &mut State,
-    hashes: Vec<Hash>,
-    secret: &Secret,
-    secret_of_counts: impl FnMut(JobWindow) -> Result<Option<Secret>, Refusal>,
-    host: &mut dyn Host,
-) -> Result<(), Refusal> {
-    state.restore(&mut Stored { hashes: hashes.into_iter(), secret, secret_of_counts, host })
-}
-
-impl<F> Stored<'_, F> {
+impl Stored<'_> {
     fn next_sealed(&mut self) -> Result<Bytes, Refusal> {
         let sealed: Bytes = self.host.ask(Ask::Part)?;
         if self.hashes.next() != Some(Hash::of(&sealed)) {
-            return Err(mismatch());
+            return Err(Refusal::Unsealing("a checkpoint whose parts are not those of its manifest".into()));
         }
         Ok(sealed)
     }
 }
 
-impl<F: FnMut(JobWindow) -> Result<Option<Secret>, Refusal>> Parts for Stored<'_, F> {
+impl Parts for Stored<'_> {
     fn next(&mut self) -> Result<Zeroizing<Vec<u8>>, Refusal> {
-        self.secret.open(Purpose::SnapshotPart, &self.next_sealed()?)
+        let sealed = self.next_sealed()?;
+        self.secret.open(Purpose::CheckpointPart, &sealed)
     }
 
     fn next_counts(&mut self, window: JobWindow) -> Result<Option<Zeroizing<Vec<u8>>>, Refusal> {
         let sealed = self.next_sealed()?;
-        (self.secret_of_counts)(window)?.map(|it| it.open(Purpose::SnapshotPart, &sealed)).transpose()
+        let secret = {
+            let catalog = self.log.catalog();
+            is_needed(&catalog, window).then(|| self.links.of_counts(&catalog, window)).transpose()?
+        };
+        secret.map(|it| it.open(Purpose::CheckpointPart, &sealed)).transpose()
     }
-}
-
-pub(crate) fn mismatch() -> Refusal {
-    Refusal::Unsealing("a snapshot whose parts are not those of its manifest".into())
 }
 
 impl Part {
