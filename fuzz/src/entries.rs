@@ -79,7 +79,7 @@ pub fn jobs(input: &[u8]) -> bool {
             Value::Integer(1),
             Value::Name(String::from_utf8_lossy(record).into()),
         ];
-        let counted = question.cells(&job, rows.into_iter().map(EveryColumn), &(), || {
+        let counted = question.for_counting(&job).cells(&job, rows.into_iter().map(EveryColumn), &(), || {
             record.iter().fold(0, |coin, byte| coin << 8 | u64::from(*byte))
         });
         assert!(

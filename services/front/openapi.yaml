@@ -749,10 +749,10 @@ components:
         headline: { type: string, description: "One line: who answered, and the largest caveat with its size" }
         limits:
           type: array
-          description: The ranges of the columns that the job adds up. A value beyond one is taken as its nearer end
+          description: The columns of integers that the job reads. One has a range if the job takes a value beyond that as the nearer end
           items:
             type: object
-            required: [column, from, to, explanation]
+            required: [column, explanation]
             properties: { column: { type: string }, from: { type: integer }, to: { type: integer }, explanation: { type: string } }
         explanations: { type: array, items: { type: string }, description: "What each of the caveats means, for people" }
         differences:
@@ -998,7 +998,7 @@ components:
         misses_late_actions: { type: boolean, description: Whether its results have the caveat late_actions }
         limits:
           type: object
-          description: The least and the greatest value of each column of integers that it groups by, sums, averages, ranks or puts through a function
+          description: The least and the greatest value of each column of integers that it reads, of those that the app gives
           additionalProperties: { type: array, items: { type: integer } }
         releases:
           type: array

@@ -1,15 +1,12 @@
 //! Which of an offer's jobs a phone answers, and how long it takes over them. All of it is public: it is settled from the
 //! offer and the app's settings, before the phone looks at anything that it recorded.
 
-use std::{borrow::Cow, time::Duration};
+use std::time::Duration;
 
 use protocol::{CheckedJob, Slot};
 use question::{CHECK_INS, Question};
 
-use crate::{
-    Config, Excess, Tariff, clamping::clamped, pace::counting_time, reading::Verified, rows::Cursor,
-    state::State,
-};
+use crate::{Config, Excess, Tariff, pace::counting_time, reading::Verified, rows::Cursor, state::State};
 
 /// The work of one upload.
 pub(crate) struct Agenda<'a> {
@@ -36,8 +33,8 @@ pub(crate) struct Answered<'a> {
     /// The number of its section in the record.
     pub section: usize,
     pub job: &'a CheckedJob,
-    /// As the app [counts](crate::clamping) it.
-    pub question: Cow<'a, Question>,
+    /// [As it is counted](Question::for_counting).
+    pub question: &'a Question,
     pub cursor: Cursor,
     pub reads_domains: bool,
     pub least_schema: u32,
@@ -76,7 +73,7 @@ impl<'a> Agenda<'a> {
         for (section, job) in jobs.filter(|(_, job)| job.slots.contains(verified.slot)) {
             let (_, cost) = verified.known.jobs[&job.id()];
             let question = allowance.spend(job, cost).map_err(Skip::from).and_then(|()| {
-                let question = verified.known.questions.get(&job.id()).ok_or(Skip::Newer)?;
+                let [question, counted] = verified.known.questions.get(&job.id()).ok_or(Skip::Newer)?;
                 let reads_domains = check_needs(job, question, config, state)?;
                 question.sample.as_ref().is_none_or(|it| it.fits(job)).then_some(()).ok_or(Skip::Sample)?;
                 let tariff = Tariff::of(job, verified.slot).map(|it| check_tariff(it, state.installed));
@@ -84,9 +81,7 @@ impl<'a> Agenda<'a> {
                     item: items.len(),
                     section,
                     job,
-                    question: config.schema().map_or(Cow::Borrowed(question), |it| {
-                        Cow::Owned(clamped(question, &job.counters, it))
-                    }),
+                    question: counted,
                     cursor: Cursor::of(question, job, config),
                     reads_domains,
                     least_schema: least_schema(job, question, config, state),

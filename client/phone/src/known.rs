@@ -46,8 +46,8 @@ pub(crate) struct Known {
     pub chips: BTreeMap<Hash, ChipCertificate>,
     pub endorsements: BTreeMap<Hash, CheckedEndorsement>,
     pub jobs: BTreeMap<Hash, (Arc<CheckedJob>, Cost)>,
-    /// Of the jobs whose questions this version can read.
-    pub questions: BTreeMap<Hash, Question>,
+    /// Of the jobs whose questions this version can read: each as it was logged, and [as it is counted](Question::for_counting).
+    pub questions: BTreeMap<Hash, [Question; 2]>,
     /// What each job attaches.
     pub attachments: BTreeMap<Hash, Vec<Hash>>,
     pub models: BTreeMap<Hash, Model>,
@@ -110,7 +110,10 @@ impl Known {
                 if !lists_of(&job).all(whole) {
                     return Err(JobError::Shape("a list is not as long as its job says").into());
                 }
-                self.questions.extend(job.question.parse().ok().map(|question| (id, question)));
+                if let Ok(question) = job.question.parse::<Question>() {
+                    let counted = question.for_counting(&job);
+                    self.questions.insert(id, [question, counted]);
+                }
                 self.attachments.insert(id, question::attachments(&job.question));
                 self.jobs.insert(id, (job.clone(), Cost::of(&job)));
             }

@@ -36,7 +36,6 @@ mod cache;
 mod change;
 mod change_log;
 mod check_in;
-mod clamping;
 mod config;
 mod count;
 pub mod coverage;

@@ -146,6 +146,26 @@ impl Expr {
         nodes
     }
 
+    /// The columns whose value it may take, as opposed to those that it only tests.
+    pub fn results(&self) -> Vec<&str> {
+        match self {
+            Self::Column(name) => vec![name],
+            Self::Clamp(inner, ..) | Self::First(_, inner) => inner.results(),
+            Self::Case(cases) => {
+                // The table of a function gives its column only where that is NULL.
+                let of_table = self.tabulated();
+                cases
+                    .iter()
+                    .flat_map(|(_, result)| result.results())
+                    .filter(|it| Some(*it) != of_table)
+                    .collect()
+            }
+            Self::Value(_) | Self::In(..) | Self::Between(..) | Self::Not(_) | Self::And(_) | Self::Or(_) => {
+                Vec::new()
+            }
+        }
+    }
+
     /// The columns that it reads, perhaps more than once each.
     pub fn columns(&self) -> impl Iterator<Item = &str> {
         self.nodes()

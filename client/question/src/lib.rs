@@ -19,6 +19,7 @@ mod count;
 pub mod domain_name;
 mod expr;
 mod notes;
+mod ranges;
 mod sample;
 mod term;
 mod words;
@@ -36,6 +37,7 @@ pub use crate::{
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
     notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
+    ranges::OPENS_ITS_OWN_TESTS,
     sample::Sample,
     term::{Operation, Term},
 };

@@ -1,4 +1,4 @@
-//! What a job's entry says for engineers. Phones and aggregators never read it.
+//! What a job's entry says for engineers. Aggregators never read it, and phones only [a little](Question::for_counting).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -50,8 +50,8 @@ pub struct Notes {
     /// The counters and measures that nobody selected, and that are there only for another number or a clause.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub parts: BTreeSet<String>,
-    /// The least and the greatest value, when the job was made, of each column that it sums, averages or takes a
-    /// percentile of. Its bounds were chosen for those.
+    /// The least and the greatest value, when the job was made, of each column that it sums, averages, takes a
+    /// percentile of or puts through a function. Its bounds and its tables were made for those.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub ranges: BTreeMap<String, (i64, i64)>,
     /// The counts that phones send twice, so that what the caps cut off is measured.

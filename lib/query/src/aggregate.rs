@@ -476,23 +476,11 @@ impl Aggregate {
     /// The columns whose values it adds up or ranks, as opposed to those that it only tests.
     pub fn measured_columns(&self) -> Vec<&str> {
         match self {
-            Self::Count(count) => results(&count.adds),
+            Self::Count(count) => count.adds.results(),
             Self::Ratio { numerator, denominator, .. } => {
-                [results(&numerator.adds), results(&denominator.adds)].concat()
+                [numerator.adds.results(), denominator.adds.results()].concat()
             }
-            Self::Percentile { histogram, .. } => results(&histogram.of),
-        }
-    }
-}
-
-/// The columns whose value `expr` may take.
-fn results(expr: &Expr) -> Vec<&str> {
-    match expr {
-        Expr::Column(name) => vec![name],
-        Expr::Clamp(inner, ..) | Expr::First(_, inner) => results(inner),
-        Expr::Case(cases) => cases.iter().flat_map(|(_, result)| results(result)).collect(),
-        Expr::Value(_) | Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_) => {
-            Vec::new()
+            Self::Percentile { histogram, .. } => histogram.of.results(),
         }
     }
 }

@@ -8,6 +8,8 @@ use question::{CHECK_INS, Expr, Formula, Notes, Question, Value};
 
 use crate::{Schema, nulls::may_be_null, set::Set};
 
+static EXAMPLE: LazyLock<Schema> = LazyLock::new(|| Schema::EXAMPLE.parse().expect("the example is sound"));
+
 /// The least and the most that `expr` can be in a check-in, under the schema that the job was made for.
 pub(crate) fn ends(expr: &Expr, notes: &Notes) -> (i64, i64) {
     ends_unless_null(expr, notes).unwrap_or((0, 0))
@@ -28,10 +30,13 @@ fn ends_unless_null(expr: &Expr, notes: &Notes) -> Option<(i64, i64)> {
     })
 }
 
+/// Whether the library fills `column` in, unless a schema declares that name.
+pub(crate) fn is_built_in(column: &str) -> bool {
+    column.ends_with("_seen") || EXAMPLE.fills_in(column)
+}
+
 /// They are the same in every schema. Those that the example lacks count the rows of some other table.
 fn ends_of_built_in(name: &str) -> (i64, i64) {
-    static EXAMPLE: LazyLock<Schema> =
-        LazyLock::new(|| Schema::EXAMPLE.parse().expect("the example is sound"));
     let column = EXAMPLE.columns(CHECK_INS).find(|it| it.name == name && it.is_built_in());
     column.map_or((0, MAX_WARNINGS as i64), |it| it.values.ends())
 }

@@ -35,6 +35,11 @@ impl Budget {
         self.spend(COPIED_NODE * size(expr), sql)
     }
 
+    /// Whether work that is not essential may take so many `units`.
+    pub fn can_spare(&self, units: usize) -> bool {
+        units <= self.0.get() / 2
+    }
+
     /// A failure takes all that is left, so that trying another way fails at once too.
     pub fn spend(&self, units: usize, on: &Sql) -> Result<()> {
         let left = self.0.take().checked_sub(units).ok_or_else(|| SqlError::too_large(on.span()))?;

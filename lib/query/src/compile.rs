@@ -38,7 +38,7 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
 
 /// The jobs of which `logged` is one, long lists aside, if this release or an earlier one made it from `sql`.
 pub fn recompile(logged: &Job, sql: &str, schema: &Schema) -> impl Iterator<Item = Job> {
-    let each = [Rules::Present, Rules::Earlier].into_iter();
+    let each = [Rules::Present, Rules::Third, Rules::Second].into_iter();
     each.filter_map(move |rules| compile_by(rules, &logged.name, sql, schema, logged.slots.start).ok())
         .map(|job| Job { notes: Notes::of(&job).logged_as(Notes::of(logged)).text(), ..job })
 }
@@ -51,7 +51,7 @@ fn compile_by(rules: Rules, name: &str, sql: &str, schema: &Schema, earliest: Sl
         Table::named(schema, &statement.table, statement.table_alias.as_ref(), &budget, &tabulated, rules)?;
     types::check_chains(&statement)?;
     quotes::check_constants(&statement, table)?;
-    if rules == Rules::Present {
+    if rules >= Rules::Third {
         quotes::check_names(&statement, table)?;
         types::check(&statement, table)?;
     }
@@ -126,7 +126,7 @@ fn compile_by(rules: Rules, name: &str, sql: &str, schema: &Schema, earliest: Sl
     question.whole_days = crate::days::needs_whole_days(&job, &question, &notes, schema)
         .map_err(|(why, hint)| SqlError::new(statement.options_at, why, hint))?;
     job.question = question.text();
-    if rules == Rules::Present && late::inflates_uploads(&job, &question, &notes) {
+    if rules >= Rules::Third && late::inflates_uploads(&job, &question, &notes) {
         let message =
             "uploads counts a phone again when its user acts late, so arithmetic on it would be wrong";
         let hint = "use COUNT(*) in its place, or count phones in a job that reads no actions";

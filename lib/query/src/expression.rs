@@ -111,6 +111,11 @@ impl<'a> Table<'a> {
         expr.columns().any(|name| of_events().any(|column| column.name == name))
     }
 
+    /// Whether the job must provide for values of `column` that are beyond its range. An app can record those.
+    pub fn can_be_beyond(self, column: &Column) -> bool {
+        self.rules == Rules::Present && !column.is_built_in() && matches!(column.values, Values::Range { .. })
+    }
+
     /// A test that some row could pass. One that none could would spend the whole budget on counting nothing.
     pub fn filter(self, sql: &Sql) -> Result<Expr> {
         let test = true_when(self.test(sql)?);
@@ -275,7 +280,10 @@ impl<'a> Table<'a> {
             // A schema has no type for truth, so a column of 0 and 1 serves as one.
             Sql::Identifier(_) | Sql::CompoundIdentifier(_) => match self.value(sql)? {
                 Typed { expr, values: Values::Range { from: 0, to: 1 }, .. } => {
-                    Ok(Expr::In(expr.into(), vec![Value::Integer(1)]))
+                    let is = |number| Expr::In(expr.clone().into(), vec![Value::Integer(number)]);
+                    let mut columns =
+                        self.schema.columns(self.name).filter(|it| expr.results().contains(&&*it.name));
+                    Ok(if columns.any(|it| self.can_be_beyond(it)) { is(0).negated() } else { is(1) })
                 }
                 _ => {
                     Err(SqlError::new(sql.span(), format!("{sql} is not a test"), "compare it with a value"))

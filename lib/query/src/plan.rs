@@ -9,7 +9,7 @@ use question::{CHECK_INS, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, Fleet, FleetError, Schema, Values, coverage, cuts,
+    Fleet, FleetError, Limit, Schema, coverage, cuts,
     forecast::{Cohorts, Forecast, ratio},
     late,
     lives::Lives,
@@ -45,7 +45,7 @@ pub struct Plan {
     /// Whether it has the caveat [`LateActions`](crate::Caveat::LateActions).
     #[serde(default)]
     pub misses_late_actions: bool,
-    /// The range of each column of integers that it groups by, sums, averages, ranks or puts through a function.
+    /// The range of each column of integers that it reads, of those that the app gives.
     #[serde(default)]
     pub limits: BTreeMap<String, (i64, i64)>,
     /// One for each kind of release, shortest first.
@@ -139,12 +139,9 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
     let at_bounds = admission::spending::daily_rho_at_bounds(job) * days;
     let passes_budget = job.budget.is_some_and(|budget| at_bounds > budget.rho());
     let lives = (passes_budget && can_run_out(job)).then(|| Lives::of(job, schema, fleet));
-    let measured = Notes::of(job).ranges;
-    let limit = |column: &Column| {
-        let is_grouped = !column.is_built_in() && question.dimension_of(job, &column.name).is_some();
-        let is_integer = matches!(column.values, Values::Range { .. });
-        let range = measured.get(&column.name).copied().or(is_grouped.then(|| column.values.ends()));
-        Some((column.name.clone(), range.filter(|_| is_integer)?))
+    let limit = |Limit { column, range, .. }| {
+        let declared = schema.columns(&question.from).find(|it| it.name == column)?.values.ends();
+        Some((column, range.map_or(declared, |it| (it.from, it.to))))
     };
     Ok(Plan {
         table: question.from.clone(),
@@ -157,7 +154,7 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         most_cut: cut.and_then(|cut| cut.counter),
         is_sampled: coverage::matters_to(job),
         misses_late_actions: late::misses_actions(job, &question),
-        limits: schema.columns(&question.from).filter_map(limit).collect(),
+        limits: Limit::of(job).into_iter().filter_map(limit).collect(),
         releases: job
             .releases
             .iter()

@@ -8,29 +8,33 @@ use std::collections::BTreeSet;
 
 use protocol::Job;
 use question::{
-    Expr, Formula, Notes,
+    Expr, Formula, Notes, OPENS_ITS_OWN_TESTS,
     Operation::{And, AtMost, Equal, If, IsNull, Less, Not, Or},
     Question, Term, Value,
 };
 
 use crate::{
-    Schema,
+    Limit, Schema,
     coalesce::is_made_null,
     nulls::{is_ever_null, may_be_null},
 };
 
 /// Those by which SQL is compiled.
-#[derive(Clone, Copy, PartialEq)]
+///
+/// The earlier ones log nothing. Creating a job again must find the one that they made, or it would spend phones' privacy twice.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum Rules {
+    /// Those of the second revision, less what it plainly misread.
+    Second,
+    /// It had no one rule for integers beyond their ranges.
+    Third,
     Present,
-    /// Those of the second revision, less what it plainly misread. They log nothing. Creating a job again must find the one
-    /// that they made, or it would spend phones' privacy twice.
-    Earlier,
 }
 
 /// `job`, naming a revision if it must.
 pub(crate) fn stamped(job: Job, schema: &Schema) -> Job {
     let revision = match () {
+        () if Limit::of(&job).iter().any(|it| it.has_closed_test) => OPENS_ITS_OWN_TESTS,
         () if may_confuse_types(&job) => 3,
         () if may_have_first_faults(&job) || may_sum_a_null_test(&job, schema) => 2,
         () => return job,

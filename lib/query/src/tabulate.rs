@@ -2,7 +2,7 @@
 //!
 //! A column has few values, so the compiler works out the result for each, and phones get a `CASE`.
 
-use std::{cell::Cell, collections::BTreeSet, rc::Rc};
+use std::{cell::Cell, collections::BTreeSet, mem::replace, rc::Rc};
 
 use question::{Expr, Value};
 use sqlparser::ast::{BinaryOperator, Expr as Sql, Spanned};
@@ -11,8 +11,9 @@ use crate::{
     Column, Values,
     aggregate::is_aggregate,
     budget::Budget,
+    comparisons::{Comparisons, Use},
     error::{Result, SqlError},
-    expression::{Table, Typed, is_known, is_literal, null},
+    expression::{Table, Typed, between, is_known, is_literal, null},
     parse::{call, decimal, text, unsupported},
     revision::Rules,
     scalar::{self, EXACT, Scalar},
@@ -34,40 +35,48 @@ const LATER: &str = "(not in the schema)";
 #[derive(PartialEq)]
 enum Tree<'a> {
     Result(Scalar),
-    /// A test of the column for each set of its values that have the same results, and then the results if it is NULL.
+    /// A test of the column for each set of its values that have the same results, and then the results if it is NULL. It is
+    /// [written](written) otherwise if those values are beyond the column's range.
     Split(&'a Column, Vec<(Expr, Tree<'a>)>, Box<Tree<'a>>),
 }
 
-/// Which result an integer gets that is beyond its column's range. An app can record one.
+/// Whether a table's outer steps take the integers beyond them. Only earlier [`Rules`] say otherwise.
 #[derive(Clone, Copy)]
 enum Beyond {
-    NearestEnd,
-    /// The same, but only if the expression stays as it is out there, as the last bucket of `RANGE_BUCKET` does. That of `DIV`
-    /// would mislabel the row.
+    Always,
+    /// If the expression stays as it is out there.
     IfAlike,
-    /// None of the others.
-    Nothing,
+    Never,
+}
+
+/// What an expression reads.
+#[derive(Default)]
+struct Read<'a> {
+    columns: Vec<&'a Column>,
+    comparisons: Comparisons,
+    /// The [work](scalar::work) that it has done and not yet paid for.
+    unpaid: Rc<Cell<usize>>,
 }
 
 /// An expression that is being worked out.
 struct Tabulation<'a, 's> {
     sql: &'s Sql,
-    columns: Vec<&'a Column>,
-    /// Of a value for each of those.
+    read: Read<'a>,
+    /// Of a value for each column.
     function: scalar::Function,
-    /// The [work](scalar::work) that it has done and not yet paid for.
-    unpaid: Rc<Cell<usize>>,
+    /// For each column, the values beyond its range at which a step may begin.
+    further: Vec<BTreeSet<i64>>,
     budget: &'a Budget,
     beyond: Beyond,
 }
 
 impl<'a> Table<'a> {
     pub fn tabulated(self, sql: &Sql) -> Result<Typed> {
-        self.tree(sql, self.makes_labels)?.typed(sql)
+        self.tree(sql, Use::Operand)?.typed(sql)
     }
 
     pub fn tabulated_test(self, sql: &Sql) -> Result<Expr> {
-        let tree = self.tree(sql, false)?;
+        let tree = self.tree(sql, Use::Test)?;
         let outcomes: Vec<_> = tree.results().into_iter().map(Scalar::as_test).collect();
         if outcomes.contains(&Scalar::Error) {
             return Err(refusal(sql, "is not a test", "compare it with a value"));
@@ -78,65 +87,63 @@ impl<'a> Table<'a> {
         match tree {
             Tree::Result(_) => Ok(Expr::ONE),
             // This form shows the rest of the compiler which values pass.
-            Tree::Split(_, steps, if_null)
+            Tree::Split(column, steps, if_null)
                 if *if_null == Tree::Result(Scalar::Null)
                     && steps.iter().all(|(_, it)| matches!(it, Tree::Result(Scalar::Bool(_)))) =>
             {
                 let passing = steps.into_iter().filter(|(_, it)| *it == Tree::Result(Scalar::Bool(true)));
-                let mut tests: Vec<_> = passing.map(|(test, _)| test).collect();
+                let mut tests: Vec<_> = passing.map(|(test, _)| written(&test, column)).collect();
                 Ok(if tests.len() == 1 { tests.remove(0) } else { Expr::Or(tests) })
             }
             tree => Ok(tree.typed(sql)?.expr.between(Some(1), Some(1))),
         }
     }
 
-    fn tree(self, sql: &Sql, is_label: bool) -> Result<Tree<'a>> {
-        let (mut columns, unpaid) = (Vec::new(), Rc::default());
-        let function = self.function(sql, &mut columns, &unpaid)?;
-        let size = |more| {
-            columns.iter().fold(1, |size: u64, it| size.saturating_mul(it.values.size().saturating_add(more)))
-        };
+    fn tree(self, sql: &Sql, used: Use) -> Result<Tree<'a>> {
+        let mut read = Read::default();
+        let function = self.function(sql, &used, &mut read)?;
+        let columns = &read.columns;
         let is_huge = |column: &&Column| {
             <[_; 2]>::from(column.values.ends()).iter().any(|end| (*end as f64).abs() >= EXACT)
         };
-        if size(0) > MAX_VALUES || columns.iter().any(is_huge) {
+        let size = columns.iter().fold(1, |size: u64, it| size.saturating_mul(it.values.size()));
+        if size > MAX_VALUES || columns.iter().any(is_huge) {
             return Err(refusal(sql, "is of a column with too many values", "write the buckets with CASE"));
         }
-        self.budget.spend((size(1) as usize).saturating_mul(sql.to_string().len()) / BYTES_PER_UNIT, sql)?;
-        let beyond = match (self.rules, is_label) {
-            (Rules::Present, false) => Beyond::NearestEnd,
-            (Rules::Present, true) if columns.len() == 1 => Beyond::IfAlike,
-            _ => Beyond::Nothing,
+        let beyond = match (self.rules, self.makes_labels && matches!(used, Use::Operand)) {
+            (Rules::Present, _) | (Rules::Third, false) => Beyond::Always,
+            (Rules::Third, true) if columns.len() == 1 => Beyond::IfAlike,
+            _ => Beyond::Never,
         };
         self.tabulated.borrow_mut().extend(columns.iter().map(|it| it.name.clone()));
-        Tabulation { sql, columns, function, unpaid, budget: self.budget, beyond }.tree(&mut Vec::new())
+        let further = vec![BTreeSet::new(); columns.len()];
+        Tabulation { sql, read, function, further, budget: self.budget, beyond }.whole()
     }
 
-    /// Adds those that `sql` reads to `columns`.
-    fn function(
-        self,
-        sql: &Sql,
-        columns: &mut Vec<&'a Column>,
-        unpaid: &Rc<Cell<usize>>,
-    ) -> Result<scalar::Function> {
+    /// Adds to `read` what `sql` does.
+    fn function(self, sql: &Sql, used: &Use, read: &mut Read<'a>) -> Result<scalar::Function> {
         self.budget.visit(sql)?;
         let literal = (decimal(sql).map(Scalar::Number).or(truth(sql).map(Scalar::Bool)))
             .or(text(sql).map(|it| Scalar::Text(it.into())))
             .or(is_null(sql).then_some(Scalar::Null));
         if let Some(literal) = literal {
-            return Ok(Box::new(move |_| literal.clone()));
+            return Ok(used.noting(Box::new(move |_| literal.clone())));
         }
         if let Some((table, meant)) = self.alias_for(sql) {
-            return table.function(meant, columns, unpaid);
+            return table.function(meant, used, read);
         }
         if let Some(column) = self.column_named_by(sql)? {
             if column.values == Values::Domains {
                 let hint = "nobody lists the domains, so compare it only with =, <> or IN";
                 return Err(refusal(sql, "cannot be used in a function or a pattern", hint));
             }
+            let columns = &mut read.columns;
             let at = columns.iter().position(|it| it.name == column.name).unwrap_or(columns.len());
             columns.extend((at == columns.len()).then_some(column));
-            return Ok(Box::new(move |values| values[at].clone()));
+            return Ok(match self.can_be_beyond(column) {
+                true => read.comparisons.column(at, column.values.ends(), used),
+                false => used.noting(Box::new(move |values| values[at].clone())),
+            });
         }
         if is_aggregate(sql) {
             return Err(unsupported(sql, "this is about one row; test an aggregate in HAVING"));
@@ -149,18 +156,20 @@ impl<'a> Table<'a> {
         let hint = if name == "CAST AS NUMERIC" { NO_DECIMALS } else { HINT };
         let operation = scalar::function(&name).ok_or_else(|| unsupported(sql, hint))?;
         self.check_spelling(&name, &operands)?;
-        let owed = unpaid.clone();
+        let (owed, uses) = (read.unpaid.clone(), used.of_operands(&name, operands.len()));
+        let passes_on = Use::passes_on(&name);
         let operation = move |operands: &[Scalar]| {
             owed.update(|owed| owed + scalar::work(&name, operands));
             operation(operands)
         };
-        let operands =
-            operands.into_iter().map(|it| self.function(it, columns, unpaid)).collect::<Result<Vec<_>>>()?;
-        Ok(Box::new(move |values| match &operands[..] {
+        let operands = operands.into_iter().zip(&uses).map(|(it, used)| self.function(it, used, read));
+        let operands = operands.collect::<Result<Vec<_>>>()?;
+        let function: scalar::Function = Box::new(move |values| match &operands[..] {
             [a] => operation(&[a(values)]),
             [a, b] => operation(&[a(values), b(values)]),
             all => operation(&all.iter().map(|it| it(values)).collect::<Vec<_>>()),
-        }))
+        });
+        Ok(if passes_on { function } else { used.noting(function) })
     }
 
     /// A misspelt value would quietly match nothing.
@@ -186,9 +195,38 @@ impl<'a> Table<'a> {
 }
 
 impl<'a> Tabulation<'a, '_> {
+    /// Working the table out shows what its columns are compared with. It then follows them that far beyond their ranges, if
+    /// there is room.
+    fn whole(mut self) -> Result<Tree<'a>> {
+        self.budget.spend(self.cost(), self.sql)?;
+        let mut tree = self.tree(&mut Vec::new())?;
+        loop {
+            let further = Vec::from_iter((0..self.further.len()).map(|at| self.read.comparisons.further(at)));
+            if replace(&mut self.further, further) == self.further || !self.budget.can_spare(self.cost()) {
+                return Ok(tree);
+            }
+            self.budget.spend(self.cost(), self.sql)?;
+            match self.tree(&mut Vec::new()) {
+                Ok(wider) => tree = wider,
+                Err(_) => return Ok(tree),
+            }
+        }
+    }
+
+    fn cost(&self) -> usize {
+        let sizes = self
+            .read
+            .columns
+            .iter()
+            .zip(&self.further)
+            .map(|(it, more)| it.values.size() as usize + 1 + more.len());
+        sizes.fold(self.sql.to_string().len(), usize::saturating_mul) / BYTES_PER_UNIT
+    }
+
     /// The results when the first few columns have these `values`.
     fn tree(&self, values: &mut Vec<Scalar>) -> Result<Tree<'a>> {
-        let Some(&column) = self.columns.get(values.len()) else { return self.result(values) };
+        let Some(&column) = self.read.columns.get(values.len()) else { return self.result(values) };
+        let further = &self.further[values.len()];
         let mut with = |value| {
             values.push(value);
             let tree = self.tree(values);
@@ -197,7 +235,14 @@ impl<'a> Tabulation<'a, '_> {
         };
         let (read, (first, last)) = (Expr::column(&column.name), column.values.ends());
         let (mut steps, mut results) = (Vec::<(Expr, Tree<'a>)>::new(), 0);
-        for at in first..=last {
+        let mut starts = further
+            .range(..first)
+            .copied()
+            .chain(first..=last)
+            .chain(further.range(first..).copied())
+            .peekable();
+        while let Some(at) = starts.next() {
+            let until = starts.peek().map_or(at, |next| next - 1);
             let name =
                 if let Values::Names(names) = &column.values { Some(&names[at as usize]) } else { None };
             let tree = with(name.map_or(Scalar::Number(at as f64), |it| Scalar::Text(it.clone())))?;
@@ -205,11 +250,11 @@ impl<'a> Tabulation<'a, '_> {
             let mut candidates = steps.iter_mut().rev().take(if name.is_some() { usize::MAX } else { 1 });
             match (candidates.find(|(_, known)| *known == tree), name) {
                 (Some((Expr::In(_, names), _)), Some(name)) => names.push(Value::Name(name.clone())),
-                (Some((Expr::Between(_, _, end), _)), _) => *end = Some(at),
+                (Some((Expr::Between(_, _, end), _)), _) => *end = Some(until),
                 _ => {
                     results += tree.results().len();
                     let test = name.map(|it| read.clone().is_one_of(&[it]));
-                    steps.push((test.unwrap_or_else(|| read.clone().between(Some(at), Some(at))), tree));
+                    steps.push((test.unwrap_or_else(|| read.clone().between(Some(at), Some(until))), tree));
                 }
             }
             if results > MAX_STEPS {
@@ -223,11 +268,11 @@ impl<'a> Tabulation<'a, '_> {
         }
         let mut takes_beyond = |end: i64, sign: f64, results: &Tree<'a>| match self.beyond {
             _ if column.is_built_in() => false,
-            Beyond::NearestEnd => true,
+            Beyond::Always => true,
             Beyond::IfAlike => (0..40).all(|power| {
                 with(Scalar::Number(end as f64 + sign * 2f64.powi(power))).is_ok_and(|it| it == *results)
             }),
-            Beyond::Nothing => false,
+            Beyond::Never => false,
         };
         if let Some((Expr::Between(_, start, _), results)) = steps.first_mut() {
             start.take_if(|_| takes_beyond(first, -1.0, results));
@@ -244,8 +289,8 @@ impl<'a> Tabulation<'a, '_> {
     }
 
     fn result(&self, values: &[Scalar]) -> Result<Tree<'a>> {
-        let (result, each) = ((self.function)(values), self.columns.iter().zip(values));
-        self.budget.spend(self.unpaid.take() / BYTES_PER_UNIT, self.sql)?;
+        let (result, each) = ((self.function)(values), self.read.columns.iter().zip(values));
+        self.budget.spend(self.read.unpaid.take() / BYTES_PER_UNIT, self.sql)?;
         match result {
             // The schema allows no such row.
             Scalar::Error if each.clone().any(|(column, it)| *it == Scalar::Null && !column.optional) => {
@@ -311,23 +356,30 @@ impl Tree<'_> {
         Typed { expr, values: Values::Names(names), is_fraction: !fractions.is_empty() }.sortable(sql)
     }
 
-    /// A value that the schema gains `later` is in no cohort, as if the column were grouped by itself.
+    /// A name that the schema gains `later` has no cohort of its own, as if the column were grouped by itself.
     fn expr(&self, value: &dyn Fn(&Scalar) -> Option<Value>, later: &Value) -> Expr {
         let (column, steps, if_null) = match self {
             Self::Result(result) => return value(result).map_or_else(null, Expr::Value),
             Self::Split(column, steps, if_null) => (column, steps, &**if_null),
         };
-        let read = Expr::column(&column.name);
-        let others = [
-            (is_known(read.clone(), &column.values), Expr::Value(later.clone())),
-            (
-                Expr::ONE,
-                if *if_null == Self::Result(Scalar::Null) { read } else { if_null.expr(value, later) },
-            ),
-        ];
-        Expr::Case(
-            steps.iter().map(|(test, it)| (test.clone(), it.expr(value, later))).chain(others).collect(),
-        )
+        let mut cases =
+            Vec::from_iter(steps.iter().map(|(test, it)| (written(test, column), it.expr(value, later))));
+        let (read, (first, last)) = (Expr::column(&column.name), column.values.ends());
+        let goes_beyond = |(test, _): &(Expr, Self)| matches!(test, Expr::Between(_, low, high) if low.iter().chain(high).any(|end| !(first..=last).contains(end)));
+        // Whoever reads a logged job takes a table in the usual form to have the values of its range, and no others.
+        let is_usual = !steps.iter().any(goes_beyond);
+        cases.extend(is_usual.then(|| (is_known(read.clone(), &column.values), Expr::Value(later.clone()))));
+        let is_null = is_usual && *if_null == Self::Result(Scalar::Null);
+        cases.push((Expr::ONE, if is_null { read } else { if_null.expr(value, later) }));
+        Expr::Case(cases)
+    }
+}
+
+/// The `test` of a step, in a form for which phones do not skip the job.
+fn written(test: &Expr, column: &Column) -> Expr {
+    match test {
+        Expr::Between(read, low, high) => between(read, column.values.ends(), *low, *high),
+        test => test.clone(),
     }
 }
 

@@ -33,7 +33,7 @@ impl Plan {
         let limit = |(column, (from, to)): (&String, &(i64, i64))| {
             format!(
                 "If an app records {column} beyond {from} to {to}, comparisons see that value, sums and functions take the \
-                 nearest end, and GROUP BY has no cohort for it. Earlier SDKs drop it."
+                 nearest end, and GROUP BY the column has no cohort for it. Earlier SDKs drop it."
             )
         };
         let late = "What a user does over three hours after a warning is left out, if it would lower a count or move the \

@@ -1,12 +1,10 @@
 //! Random jobs, counted by the phones' own code and by SQLite, on a fleet in which a few phones pass every bound.
 //!
-//! SQLite is given the rows and the rules of `docs/jobs.md`, in SQL, and nothing that the compiler made. It is Python's.
+//! SQLite is given the rows and the rules of `docs/jobs.md`, in SQL, and nothing that the compiler made.
 
-use std::{
-    collections::BTreeMap,
-    io::Write,
-    process::{Command, Stdio},
-};
+mod python;
+
+use std::collections::BTreeMap;
 
 use protocol::{Domain, Slot};
 use query::{Schema, Total, compile, estimate};
@@ -245,15 +243,7 @@ fn ask_sqlite(phones: &[Vec<Row>], jobs: &[Job]) -> Vec<Answer> {
         rows.iter().map(move |row| [json!(phone)].into_iter().chain(row.0.iter().map(cell)).collect::<Json>())
     });
     let input = json!([rows.collect::<Json>(), jobs.iter().map(Job::for_sqlite).collect::<Json>()]);
-    let mut python = Command::new("python3")
-        .args(["-c", SQLITE])
-        .stdin(Stdio::piped())
-        .stdout(Stdio::piped())
-        .spawn()
-        .unwrap();
-    python.stdin.take().unwrap().write_all(input.to_string().as_bytes()).unwrap();
-    let answers: Vec<Vec<Vec<Json>>> =
-        serde_json::from_slice(&python.wait_with_output().unwrap().stdout).unwrap();
+    let answers: Vec<Vec<Vec<Json>>> = python::run(SQLITE, &input);
     let row = |row: Vec<Json>| (row[0].as_str().unwrap().into(), row[1..].iter().map(Json::as_f64).collect());
     answers.into_iter().map(|rows| rows.into_iter().map(row).collect()).collect()
 }

@@ -186,15 +186,14 @@ fn comparisons_see_an_integer_beyond_its_range_and_functions_take_the_nearest_en
         assert_eq!([above, below].map(|row| count(&rest, &[row])), passing, "{test}");
     }
     assert_eq!(count("SUM(DIV(ms, 1000)) FROM taps", &[above, below]), 20);
-    // No cohort has a row that its label is untrue of.
-    for (key, placed) in [("ms / 1000 > 1", 2), ("RANGE_BUCKET(ms, [100, 1000])", 2), ("DIV(ms, 1000)", 0)] {
+    for key in ["ms / 1000 > 1", "RANGE_BUCKET(ms, [100, 1000])", "DIV(ms, 1000)"] {
         let rest = format!("{key} AS k, COUNT(*) FROM taps GROUP BY 1");
-        assert_eq!(count(&rest, &[("chat", 0, 73_000), ("chat", 0, -7300)]), placed, "{key}");
+        assert_eq!(count(&rest, &[("chat", 0, 73_000), ("chat", 0, -7300)]), 2, "{key}");
     }
 
     let job = job("AVG(ms), COUNTIF(tries > 3 AND screen LIKE 'c%') FROM taps").unwrap();
     let plan = plan(&job, &SCHEMA.parse().unwrap(), &Default::default()).unwrap();
-    assert_eq!(plan.limits, [("ms".into(), (0, 20_000))].into());
+    assert_eq!(plan.limits, [("ms".into(), (0, 20_000)), ("tries".into(), (0, 20))].into());
     assert!(plan.to_string().contains("ms beyond 0 to 20000"), "{plan}");
 }
 

@@ -1,6 +1,6 @@
 //! Integers beyond their columns' ranges, from the app's call to the aggregator.
 
-use phone::{CHECK_INS, Config, Event, Expr, Limits, MemoryStorage, Phone, Question, Schema, Value};
+use phone::{CHECK_INS, Config, Event, Limits, MemoryStorage, Phone, Schema, Value};
 
 use crate::world::{World, job_with};
 
@@ -20,14 +20,7 @@ fn compiled(what: &str, schema: &Schema) -> World {
     let asked = query::compile("a", &sql, schema, protocol::Slot(0)).unwrap();
     World::new([job_with("a", |job| {
         (job.question, job.counters, job.dimensions) = (asked.question, asked.counters, asked.dimensions);
-        job.budget = None;
-    })])
-}
-
-fn logged(adds: Expr) -> World {
-    World::new([job_with("a", |job| {
-        job.question = Question::of("scans").selecting(&job.counters[0].name, adds).text();
-        job.dimensions.clear();
+        (job.notes, job.budget) = (asked.notes, None);
     })])
 }
 
@@ -116,24 +109,28 @@ fn a_value_has_no_cohort_but_its_own() {
     assert_eq!(sent(&mut compiled(what, &schema(8000)), &schema(5000), &[7300]), [1]);
 }
 
-/// This is how the releases so far have logged `SUM(RANGE_BUCKET(ms, [1000]))`, whatever the compiler now writes.
 #[test]
-fn a_logged_table_takes_the_nearest_end_unless_the_schema_has_outgrown_it() {
-    let (ms, integer) = (Expr::column("ms"), |it| Expr::Value(Value::Integer(it)));
-    let table = Expr::Case(vec![
-        (ms.clone().between(Some(10), Some(999)), integer(0)),
-        (ms.clone().between(Some(1000), Some(5000)), integer(1)),
-        (ms.clone().between(None, None), integer(2)),
-        (Expr::ONE, ms),
-    ]);
-    let mut world = logged(table);
-    assert_eq!([5000, 8000].map(|most| sent(&mut world, &schema(most), &[4, 7300])), [[1], [2]]);
+fn the_range_is_the_jobs_whatever_the_apps_is() {
+    let what = "SUM(ms) AS a FROM scans";
+    assert_eq!(sent(&mut compiled(what, &schema(8000)), &schema(5000), &[7300, 9000]), [15_300]);
+    assert_eq!(sent(&mut compiled(what, &schema(5000)), &schema(8000), &[7300, 9000]), [10_000]);
 }
 
-/// This is how the releases so far have logged `COUNTIF(DIV(ms, 100) > 10)`, and also `COUNTIF(ms BETWEEN 1100 AND 5000)`.
+/// An app skips a job with a test that lies wholly beyond its range, and these tables have steps there.
 #[test]
-#[should_panic(expected = "the slow scan is not counted")]
-fn known_issue_a_logged_test_of_a_function_holds_for_a_value_beyond_the_range() {
-    let mut world = logged(Expr::column("ms").between(Some(1100), Some(5000)));
-    assert_eq!(sent(&mut world, &schema(5000), &[7300]), [1], "the slow scan is not counted");
+fn a_phone_answers_a_job_that_compares_two_columns() {
+    assert_eq!(answer("COUNTIF(memory > drift) AS n FROM scans", &[2, -7300]), [2]);
+    assert_eq!(answer("COUNTIF(ms <= 2 * 4000) AS n FROM scans", &[7300, 9000]), [1]);
+}
+
+/// This is how earlier releases logged it.
+#[test]
+fn a_logged_test_of_a_function_holds_for_a_value_beyond_the_range() {
+    let mut world = World::new([job_with("a", |job| {
+        let adds = phone::Expr::column("ms").between(Some(1100), Some(5000));
+        job.question = phone::Question::of("scans").selecting(&job.counters[0].name, adds).text();
+        job.notes = r#"{"ranges":{"ms":[10,5000]},"compiler":2}"#.into();
+        job.dimensions.clear();
+    })]);
+    assert_eq!(sent(&mut world, &schema(5000), &[7300]), [1]);
 }

@@ -94,7 +94,8 @@ impl Samples {
             samples.add_row(&cohort, report, row);
         }
         samples.add_release(&release, report, dropped + rows.len().saturating_sub(MAX_COHORTS));
-        for Limit { column, from, to } in Limit::of(job) {
+        for Limit { column, range, .. } in Limit::of(job) {
+            let Some(query::Ends { from, to }) = range else { continue };
             samples.add(
                 "result_limit_low",
                 &format!("{release},column={}", quoted(&column)),

@@ -1,0 +1,150 @@
+//! What a result says of the columns of integers that its job reads, since an app can record a value beyond a column's range.
+
+use std::{collections::BTreeSet, fmt};
+
+use protocol::{Domain, Job};
+use question::{Expr, Notes, OPENS_ITS_OWN_TESTS, Question, Value};
+use serde::Serialize;
+
+use crate::amounts::is_built_in;
+
+/// One such column. `Display` gives it as in exports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Limit {
+    /// Its name.
+    pub column: String,
+    /// If the job sums it, averages it, ranks it or puts it through a function.
+    #[serde(flatten)]
+    pub range: Option<Ends>,
+    /// Whether a test ends where the range does, in a job that does not say whether that is meant.
+    #[serde(skip)]
+    pub(crate) has_closed_test: bool,
+    /// Whether it is tested for 1 alone, which is how earlier compilers logged a column that serves as a test.
+    #[serde(skip)]
+    is_tested_for_one: bool,
+    /// Whether one table has it and another column.
+    #[serde(skip)]
+    is_paired: bool,
+    #[serde(skip)]
+    is_grouped: bool,
+}
+
+/// A column's range when a job was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Ends {
+    /// Its least value.
+    pub from: i64,
+    /// Its greatest value.
+    pub to: i64,
+}
+
+impl Limit {
+    /// Those of `job`, by name.
+    pub fn of(job: &Job) -> Vec<Self> {
+        let (notes, Ok(question)) = (Notes::of(job), job.question.parse::<Question>()) else {
+            return Vec::new();
+        };
+        let nodes =
+            Vec::from_iter(question.filter.iter().chain(question.select.values()).flat_map(Expr::nodes));
+        let (mut integers, mut names) =
+            (BTreeSet::from_iter(notes.ranges.keys().map(String::as_str)), Vec::new());
+        let (mut closed, mut tested_for_one, mut paired) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let ends_with_range = |name: &str, low: i64, high: i64| {
+            notes.ranges.get(name).is_some_and(|&(from, to)| low == from || high == to)
+        };
+        for node in nodes {
+            match node {
+                // The notes number a column's names too.
+                Expr::In(operand, values) if matches!(values[..], [Value::Name(_), ..]) => {
+                    names.extend(column(operand))
+                }
+                Expr::In(operand, values) if !values.is_empty() => {
+                    integers.extend(operand.results());
+                    tested_for_one.extend(column(operand).filter(|_| values[..] == [Value::Integer(1)]));
+                }
+                Expr::Between(operand, low, high) => {
+                    integers.extend(operand.results());
+                    let ends = low.zip(*high).filter(|_| notes.compiler < Some(OPENS_ITS_OWN_TESTS));
+                    closed.extend(
+                        column(operand)
+                            .filter(|it| ends.is_some_and(|(low, high)| ends_with_range(it, low, high))),
+                    );
+                }
+                Expr::Case(cases) => {
+                    let inner = cases.iter().filter_map(|(_, result)| first_tested(result));
+                    let pairs = first_tested(node)
+                        .into_iter()
+                        .flat_map(|outer| inner.clone().map(move |it| [outer, it]));
+                    let are_tabulated = |[a, b]: &[&str; 2]| {
+                        a != b && [a, b].iter().all(|it| notes.ranges.contains_key(**it))
+                    };
+                    paired.extend(pairs.filter(are_tabulated));
+                }
+                _ => {}
+            }
+        }
+        let ranges = job.dimensions.iter().filter(|it| matches!(it.domain, Domain::Range { .. }));
+        let grouped = BTreeSet::from_iter(ranges.flat_map(|it| match question.select.get(&it.column) {
+            Some(key) => key.results(),
+            None => vec![it.column.as_str()],
+        }));
+        integers.extend(&grouped);
+        integers.retain(|it| !names.contains(it) && (notes.ranges.contains_key(*it) || !is_built_in(it)));
+        let limit = |name: &&str| Self {
+            column: (*name).into(),
+            range: notes.ranges.get(*name).map(|&(from, to)| Ends { from, to }),
+            has_closed_test: closed.contains(name),
+            is_tested_for_one: tested_for_one.contains(name),
+            is_paired: paired
+                .iter()
+                .any(|pair| pair.contains(name) && pair.iter().all(|it| integers.contains(it))),
+            is_grouped: grouped.contains(name),
+        };
+        integers.iter().map(limit).collect()
+    }
+
+    /// What it means, for people.
+    pub fn explanation(&self) -> String {
+        let column = &self.column;
+        let first = match self.range {
+            Some(Ends { from, to }) => format!(
+                "Limit: {column} runs from {from} to {to}. Sums, averages, percentiles and functions take a value beyond that as \
+                 the nearer end, and earlier versions of the SDK drop it."
+            ),
+            None => format!(
+                "Limit: earlier versions of the SDK drop a value of {column} that is beyond its range."
+            ),
+        };
+        let others = [
+            (self.is_grouped, "Its row is in no cohort."),
+            (self.is_paired, "A comparison with another column may miss how far beyond it is."),
+            (self.is_tested_for_one, "Only 1 passes the job's test of it, and not 2."),
+            (
+                self.has_closed_test,
+                "The release that logged this job wrote BETWEEN and tests of functions alike, so such a test may misjudge that \
+                 value. Replace the job.",
+            ),
+        ];
+        others.into_iter().filter(|(holds, _)| *holds).fold(first, |all, (_, more)| all + " " + more)
+    }
+}
+
+fn column(expr: &Expr) -> Option<&str> {
+    if let Expr::Column(name) = expr { Some(name) } else { None }
+}
+
+/// The column that a `CASE` begins by testing.
+fn first_tested(expr: &Expr) -> Option<&str> {
+    let Expr::Case(cases) = expr else { return None };
+    cases.first()?.0.columns().next()
+}
+
+impl fmt::Display for Limit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.range {
+            Some(Ends { from, to }) => write!(f, "{}:{from}..{to}", self.column),
+            None => self.column.fmt(f),
+        }
+    }
+}
