@@ -26,7 +26,8 @@ const KEYS: [(&str, &str, bool); 11] = [
     ("CASE platform WHEN 'ios' THEN 'Apple' ELSE 'other' END", "", false),
     ("network", "", true),
     ("network", "WHERE network = 'wifi'", false),
-    ("DIV(app_version, 40)", "", true),
+    // A function takes the nearer end, and the job has the caveat `outgrown`.
+    ("DIV(app_version, 40)", "", false),
     ("DIV(app_version, 40)", "WHERE app_version < 60", false),
     ("UPPER(platform)", "", true),
     ("UPPER(platform)", "WHERE platform IN ('ios', 'android')", false),

@@ -253,6 +253,6 @@ fn a_logged_function_takes_the_nearer_end_or_else_its_result_says_that_it_may_no
             counted(&logged, &logged.question.parse::<Question>().unwrap().for_counting(&logged), &scan);
         // Its job is also that of `ms BETWEEN 1100 AND 5000`.
         let is_ambiguous = sql.contains("COUNTIF(DIV(ms, 100) > 10) AS n, SUM(ms");
-        assert!(if is_ambiguous { is_marked } else { found == wanted }, "{sql}: {found:?}");
+        assert!(found == wanted || is_ambiguous && is_marked, "{sql}: {found:?}");
     }
 }

@@ -378,7 +378,7 @@ fn what_an_analyst_types_by_habit_is_the_same_job_as_its_plain_form() {
 }
 
 #[test]
-fn a_bucket_by_arithmetic_has_no_cohort_for_null_or_for_a_value_that_the_schema_lacks() {
+fn a_bucket_by_arithmetic_is_null_for_null_and_the_last_for_a_value_beyond_the_range() {
     let bucket = "FLOOR(confidence / 100) * 100 AS b FROM warnings";
     assert!(job(&select("", &format!("{bucket} GROUP BY b"))).unwrap_err().message.contains("can be NULL"));
     let job = job(&select("", &format!("{bucket} WHERE confidence IS NOT NULL GROUP BY b"))).unwrap();
@@ -387,7 +387,7 @@ fn a_bucket_by_arithmetic_has_no_cohort_for_null_or_for_a_value_that_the_schema_
     let of = |value: Option<i64>| bucket.integer(&EveryColumn(value.map(Value::Integer).as_ref()), 0);
     assert_eq!(
         [Some(599), Some(600), Some(999), Some(1000), None].map(of),
-        [500, 600, 900, 901, 0].map(|it| (it > 0).then_some(it))
+        [500, 600, 900, 900, 0].map(|it| (it > 0).then_some(it))
     );
 }
 

@@ -112,8 +112,8 @@ fn a_value_has_no_cohort_but_its_own() {
 #[test]
 fn the_range_is_the_jobs_whatever_the_apps_is() {
     let what = "SUM(ms) AS a FROM scans";
-    assert_eq!(sent(&mut compiled(what, &schema(8000)), &schema(5000), &[7300, 9000]), [15_300]);
-    assert_eq!(sent(&mut compiled(what, &schema(5000)), &schema(8000), &[7300, 9000]), [10_000]);
+    assert_eq!(sent(&mut compiled(what, &schema(800)), &schema(500), &[730, 900]), [1530]);
+    assert_eq!(sent(&mut compiled(what, &schema(500)), &schema(800), &[730, 900]), [1000]);
 }
 
 /// An app skips a job with a test that lies wholly beyond its range, and these tables have steps there.
