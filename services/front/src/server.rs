@@ -30,7 +30,6 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
 
     let client = Client::holding(config.token.shown_to(Party::Aggregator));
     tokio::spawn(settings.clone().follow(ledger.clone(), mirror.clone()));
-    tokio::spawn(settings.clone().give_back(ledger.clone(), spares.clone()));
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let groups = Groups::follow(config.groups, config.dial, client, settings.clone());
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
@@ -44,22 +43,15 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
 
     let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));
     let served = phones.clone();
-    let status = status::router(
-        mirror,
-        spares.clone(),
-        vitals.clone(),
-        phones.gateway.keys(),
-        certificates,
-        move || {
-            spares
-                .problem()
-                .into_iter()
-                .chain(settings.problem().map(str::to_owned))
-                .chain(sign_in.provider().err().map(|why| why.detail))
-                .chain(crate::gateway::problem(&served))
-                .collect()
-        },
-    );
+    let status = status::router(mirror, vitals.clone(), phones.gateway.keys(), certificates, move || {
+        spares
+            .problem()
+            .into_iter()
+            .chain(settings.problem().map(str::to_owned))
+            .chain(sign_in.provider().err().map(|why| why.detail))
+            .chain(crate::gateway::problem(&served))
+            .collect()
+    });
     let identity = config.callers.identity(config.token.plain_text());
     tokio::spawn(serve_as(status_listener, identity, config.callers.guard(&[], status).merge(health)));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
