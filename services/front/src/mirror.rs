@@ -2,7 +2,7 @@
 
 use std::{
     ops::Deref,
-    sync::{Arc, RwLock},
+    sync::{Arc, OnceLock, RwLock},
     time::{Duration, Instant},
 };
 
@@ -30,6 +30,7 @@ struct Shared {
     log: RwLock<Arc<Log>>,
     changed: Notify,
     contact: watch::Sender<Option<Instant>>,
+    first_size: OnceLock<u64>,
 }
 
 /// One consistent state of the log.
@@ -55,6 +56,7 @@ impl Mirror {
             log: RwLock::new(log.into()),
             changed: Notify::new(),
             contact: watch::Sender::new(None),
+            first_size: OnceLock::new(),
         }));
         let follower = mirror.clone();
         tokio::spawn(async move {
@@ -87,6 +89,11 @@ impl Mirror {
         (!log.note.is_empty()).then(|| look(&log))
     }
 
+    /// How many entries the log had when this front first saw it.
+    pub fn first_size(&self) -> Option<u64> {
+        self.0.first_size.get().copied()
+    }
+
     /// The groups that the current offer sends phones to.
     pub fn groups_on_offer(&self) -> Vec<GroupId> {
         let groups = |log: &Log| Some(log.current_offer()?.weights().map(|(group, _)| group).collect());
@@ -106,6 +113,7 @@ impl Mirror {
     async fn catch_up(&self, ledger: &Ledger, trust: &Trust, clock: &Clock) -> Result<(), LedgerError> {
         let position = self.read(|catalog| catalog.position().clone()).unwrap_or_default();
         let (advance, witnessed) = ledger.follow(position, &trust.ledger).await?;
+        self.0.first_size.get_or_init(|| witnessed.checkpoint().size);
         self.take_in(advance, &witnessed, clock);
         Ok(())
     }

@@ -10,7 +10,8 @@ use super::{Shared, compute, create::append_measuring, starting};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// Logs one for each running job that needs it and never had it. A front does this once, when it starts.
+/// Logs one for each running job that needs it and never had it. A front does this once, for the jobs that were logged
+/// before it started. A later one gets its roll when it is created.
 pub(super) async fn add_rolls(shared: Shared) {
     while let Err(problem) = try_adding_rolls(&shared).await {
         tracing::debug!(why = problem.detail, "cannot yet see whether jobs lack rolls");
@@ -22,7 +23,12 @@ async fn try_adding_rolls(shared: &Shared) -> Result<(), Problem> {
     shared.groups.settings.confirmed_at().ok_or_else(starting)?;
     shared.catch_up().await?;
     let jobs = shared.read(|catalog| Ok(Vec::from_iter(catalog.jobs().values().map(|it| it.job.clone()))))?;
-    let running = shared.read(|catalog| Ok(shared.neighbours_in(catalog, Arc::default()).jobs))?;
+    let first_size = shared.mirror.first_size().ok_or_else(starting)?;
+    let running = shared.read(|catalog| {
+        let mut running = shared.neighbours_in(catalog, Arc::default()).jobs;
+        running.retain(|it| catalog.index_of(&it.id()).is_some_and(|index| index < first_size));
+        Ok(running)
+    })?;
     // One that was retired stays so.
     let sorted = move || {
         let rolls: Arc<[_]> = jobs.into_iter().filter(|it| rolls::demands(it).is_some()).collect();
