@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use bhttp::{Message, Mode, StatusCode};
+use bhttp::{Field, Message, Mode, StatusCode};
 use bytes::Bytes;
 
 /// A `GET` or a `POST`. It has no place for a header, so none can be sent, and any that arrives is dropped.
@@ -33,9 +33,9 @@ impl Request {
         encode(head, self.body.as_deref().unwrap_or_default())
     }
 
-    /// `None` for anything but a `GET` or a `POST`.
+    /// `None` for anything but a `GET` or a `POST`, and for one that expects an interim answer (RFC 9458, 5.1).
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let message = decode(bytes)?;
+        let message = decode(bytes).filter(|it| !it.header().iter().any(expects_to_continue))?;
         let body = match message.control().method()? {
             b"GET" => None,
             b"POST" => Some(Bytes::copy_from_slice(message.content())),
@@ -67,6 +67,12 @@ impl Response {
     }
 }
 
+fn expects_to_continue(field: &Field) -> bool {
+    let mut expectations = field.value().split(|byte| *byte == b',');
+    field.name().eq_ignore_ascii_case(b"expect")
+        && expectations.any(|it| it.trim_ascii().eq_ignore_ascii_case(b"100-continue"))
+}
+
 fn encode(mut message: Message, content: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(content.len() + 64);
     message.write_content(content);
@@ -96,6 +102,17 @@ fn decode(bytes: &[u8]) -> Option<Message> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_request_that_expects_an_interim_answer_is_refused() {
+        let with = |name: &str, value: &str| {
+            let mut head = Message::request("POST".into(), "https".into(), "tally".into(), "/p".into());
+            head.put_header(name, value);
+            Request::decode(&encode(head, b"hi"))
+        };
+        assert_eq!((with("expect", "100-continue"), with("Expect", "a, 100-Continue")), (None, None));
+        assert!(with("note", "100-continue").is_some());
+    }
 
     #[test]
     fn a_message_of_indeterminate_length_may_leave_off_only_its_empty_sections() {
