@@ -20,8 +20,15 @@ export function newKey(type) {
 /** Serves `issuer` with the company's certificate. `useKeys` replaces its signing keys. */
 export async function startProvider(issuer, consoleOrigin, keys, { demandsSecret = false, maxVersion } = {}) {
   let [handle, keySetsServed, tokenRequests] = [null, 0, 0];
-  const useKeys = (keys) =>
-    (handle = new Provider(issuer, configuration(consoleOrigin, keys, demandsSecret)).callback());
+  const useKeys = (keys) => {
+    const provider = new Provider(issuer, configuration(consoleOrigin, keys, demandsSecret));
+    // A provider that has only the implicit flow need name no place for codes.
+    provider.use(async (context, next) => {
+      await next();
+      if (demandsSecret && context.oidc?.route === "discovery") delete context.body.token_endpoint;
+    });
+    handle = provider.callback();
+  };
   useKeys(keys);
   const tls = { cert: readFileSync(process.env.PROVIDER_CHAIN), key: readFileSync(process.env.PROVIDER_KEY) };
   const server = createServer({ ...tls, maxVersion }, (request, response) => {

@@ -52,7 +52,9 @@ pub(super) struct Published {
 pub(super) struct Discovery {
     issuer: String,
     authorization_endpoint: String,
-    token_endpoint: String,
+    /// A provider that has only the implicit flow needs none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    token_endpoint: Option<String>,
     jwks_uri: String,
     #[serde(default)]
     authorization_response_iss_parameter_supported: bool,
@@ -74,7 +76,7 @@ impl Provider {
             .with_no_client_auth();
         Ok(Arc::new(Self {
             config,
-            https: Client::tls(tls.into()).with_response_limit(MAX_ANSWER_BYTES),
+            https: Client::tls(tls.into()).heeding_retry_after().with_response_limit(MAX_ANSWER_BYTES),
             published: Mutex::default(),
             last_refresh: watch::Sender::new(None),
             wanted: Notify::new(),
@@ -119,7 +121,8 @@ impl Provider {
             return None;
         }
         let published = self.published.lock().expect("no holder panics").clone();
-        origin_of(published.as_ref().map_or(&self.config.issuer, |it| &it.discovery.token_endpoint)).ok()
+        let endpoint = published.as_ref().and_then(|it| it.discovery.token_endpoint.as_ref());
+        origin_of(endpoint.unwrap_or(&self.config.issuer)).ok()
     }
 
     fn current(&self) -> Option<Arc<Published>> {
@@ -165,7 +168,10 @@ impl Provider {
         ensure!(discovery.issuer == *issuer, "it calls itself {}; give that as `issuer`", discovery.issuer);
         // The console sends browsers there.
         parse_https(&discovery.authorization_endpoint)?;
-        origin_of(&discovery.token_endpoint)?;
+        if !self.config.implicit_flow {
+            let lacking = "it has no `token_endpoint`, so it needs `implicit_flow = true`";
+            origin_of(discovery.token_endpoint.as_ref().context(lacking)?)?;
+        }
         let KeySet { keys } = self.get(&discovery.jwks_uri).await?;
         Ok(Published { discovery, keys: Keys::of(keys), fetched: Instant::now() })
     }
