@@ -7,6 +7,7 @@ mod authorities;
 mod clock;
 mod folder;
 mod logging;
+mod lossy_writer;
 mod pem;
 mod pinned;
 mod plan;
@@ -22,7 +23,7 @@ pub use folder::{
     DataFolder, create_folder, read_if_present, remove_unfinished, rename_file, replace_file,
     replace_public_file,
 };
-pub use logging::init_logging;
+pub use logging::{dropped_log_lines, init_logging};
 pub use pem::read_pem;
 pub use pinned::pinned_tls;
 pub use plan::{ClockPlan, Leg};

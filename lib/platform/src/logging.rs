@@ -4,6 +4,7 @@ use std::{
     env,
     fmt::{self, Debug, Write},
     io,
+    sync::LazyLock,
 };
 
 use tracing::{
@@ -22,7 +23,16 @@ use tracing_subscriber::{
     util::SubscriberInitExt,
 };
 
+use crate::lossy_writer::LossyWriter;
+
+static STANDARD_ERROR: LazyLock<LossyWriter> = LazyLock::new(|| LossyWriter::to(io::stderr()));
+
 struct Logfmt;
+
+/// How many log lines were dropped because standard error would not take them.
+pub fn dropped_log_lines() -> u64 {
+    STANDARD_ERROR.dropped()
+}
 
 /// Sends log lines to standard error. `TALLY_LOG` chooses which, as in `debug` or `warn,ledger=debug`.
 /// Calling it again changes nothing.
@@ -32,7 +42,7 @@ pub fn init_logging() {
     // So its log is off by default. Turn it on, with `TALLY_LOG=info`, to follow an election that `replica` does not
     // explain. That gain was not measured. journal/operating.md has the choices about logs, though not this one.
     let usual = Targets::new().with_default(Level::INFO).with_target("openraft", None::<Level>);
-    let lines = tracing_subscriber::fmt::layer().event_format(Logfmt).with_writer(io::stderr);
+    let lines = tracing_subscriber::fmt::layer().event_format(Logfmt).with_writer(|| &*STANDARD_ERROR);
     tracing_subscriber::registry().with(lines).with(chosen.unwrap_or(usual)).try_init().ok();
 }
 

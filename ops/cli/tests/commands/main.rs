@@ -63,6 +63,7 @@ mod slow_callers;
 mod slow_clients;
 mod slow_lines;
 mod stage;
+mod stalled_log;
 mod stock_witnesses;
 mod transparency;
 mod true_status;
