@@ -80,7 +80,9 @@ impl FromStr for VerifierKey {
         let (kind, public_key) = match key.split_first() {
             Some((0x01, rest)) => (KeyKind::Log, rest),
             Some((0x04, rest)) => (KeyKind::Witness, rest),
-            _ => return Err(Malformed("an Ed25519 key of a log or a witness")),
+            _ => {
+                return Err(Malformed("an Ed25519 key of a log or a witness; ML-DSA keys are not supported"));
+            }
         };
         let public_key = public_key.try_into().map_err(|_| Malformed("a public key of 32 bytes"))?;
         let key = Self::new(name, kind, public_key);

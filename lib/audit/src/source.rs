@@ -42,6 +42,7 @@ impl Source {
             // No bundle of entries is as large as the largest blob.
             client: client
                 .heeding_proxy()
+                .heeding_retry_after()
                 .with_response_limit(MAX_BLOB_BYTES)
                 .with_header("accept-encoding", HeaderValue::from_static("gzip")),
             address: format!("{}:{}", uri.host().ok_or_else(unusable)?, uri.port_u16().unwrap_or(usual_port)),

@@ -23,6 +23,7 @@ use crate::{
     lingering::{Lingering, MAX_LINGERING},
     link::{Failure, Link},
     proxy,
+    retry_after::Waits,
     tls::Stranger,
     whereabouts,
 };
@@ -50,6 +51,7 @@ pub struct Client {
     allows_for_narrow_lines: bool,
     pool: Arc<Mutex<Pool>>,
     lingering: Arc<Semaphore>,
+    waits: Option<Arc<Waits>>,
 }
 
 /// For each address, its idle links and when each was last used, oldest first.
@@ -115,6 +117,7 @@ impl Client {
             allows_for_narrow_lines: false,
             pool: Arc::default(),
             lingering: Semaphore::new(MAX_LINGERING).into(),
+            waits: None,
         }
     }
 
@@ -140,6 +143,17 @@ impl Client {
     pub fn heeding_proxy(mut self) -> Self {
         self.dialer.heeds_proxy = true;
         Self { pool: Arc::default(), ..self }
+    }
+
+    /// After an answer of 429 or 503 with `Retry-After`, sends that server nothing for so long, up to an hour, and gives each
+    /// call that same answer. This is for other parties' servers.
+    pub fn heeding_retry_after(self) -> Self {
+        self.heeding_retry_after_of(&[StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE])
+    }
+
+    /// The same, only for answers of these `statuses`.
+    pub fn heeding_retry_after_of(self, statuses: &'static [StatusCode]) -> Self {
+        Self { waits: Some(Waits::after(statuses).into()), ..self }
     }
 
     /// Lengthens a call's timeout for each byte of the answer that has come, so that a long answer gets through a narrow line
@@ -170,6 +184,9 @@ impl Client {
         mut request: Request<Bytes>,
         timeout: Duration,
     ) -> Result<Response, CallError> {
+        if let Some(answer) = self.waits.as_ref().and_then(|it| it.standing_answer(address)) {
+            return Ok(answer);
+        }
         let host = HeaderValue::from_str(address);
         let host = host.map_err(|_| CallError::Invalid(format!("{address:?} is not host:port")))?;
         request.headers_mut().entry(HOST).or_insert(host);
@@ -187,7 +204,7 @@ impl Client {
         let mut delivery = std::pin::pin!(self.deliver(address, request, &received));
         loop {
             if let Ok(outcome) = tokio::time::timeout(left, &mut delivery).await {
-                return outcome;
+                return outcome.inspect(|answer| self.waits.iter().for_each(|it| it.note(address, answer)));
             }
             left = timeout.min(time_on_a_narrow_line(received.swap(0, Relaxed)));
             if left.is_zero() || !self.allows_for_narrow_lines {

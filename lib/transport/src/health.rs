@@ -82,6 +82,12 @@ async fn metrics(State(probe): State<Probe>) -> Result<impl IntoResponse, Status
     let page = probe.ask(|node| {
         let mut metrics = Metrics::default();
         metrics.gauge("ready", "Whether /readyz says yes.", node.is_ready().into());
+        metrics.describe(
+            "log_lines_dropped_total",
+            "counter",
+            "Log lines that standard error would not take.",
+        );
+        metrics.sample("log_lines_dropped_total", platform::dropped_log_lines());
         node.measure(&mut metrics);
         metrics.0
     });

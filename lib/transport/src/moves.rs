@@ -27,7 +27,7 @@ pub fn heed_moves() {
 
 /// Dials `address`, or the place that it has moved to.
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
-    TcpStream::connect(whereabouts(address)).await
+    crate::dial(whereabouts(address)).await
 }
 
 /// `address`, or the place that it has moved to.

@@ -61,7 +61,7 @@ pub(crate) async fn connect(proxy: &Intercept) -> io::Result<TcpStream> {
     let host = uri.host().filter(|_| uri.scheme_str() == Some("http"));
     let host =
         host.ok_or_else(|| failure(proxy, &"only a proxy whose URL begins with http:// can be used"))?;
-    let socket = TcpStream::connect(format!("{host}:{}", uri.port_u16().unwrap_or(80))).await;
+    let socket = crate::dial(format!("{host}:{}", uri.port_u16().unwrap_or(80))).await;
     socket.map_err(|why| failure(proxy, &why))
 }
 

@@ -20,10 +20,7 @@ use rustls::{
     version::TLS13,
 };
 use serde::{Deserialize, Serialize};
-use tokio::{
-    io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
-    net::TcpStream,
-};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Client, PeerCertificate, proxy, whereabouts};
@@ -261,14 +258,7 @@ impl Dialer {
         {
             return Ok(Box::new(proxy::tunnel(&proxy, address).await?));
         }
-        let socket = TcpStream::connect(address).await?;
-        // Dialling a closed local port can, rarely, pick that very port to dial from. Keeping such a
-        // socket would stop the port's server from starting.
-        if socket.local_addr()? == socket.peer_addr()? {
-            return Err(io::ErrorKind::ConnectionRefused.into());
-        }
-        socket.set_nodelay(true)?;
-        Ok(Box::new(socket))
+        Ok(Box::new(crate::dial(address).await?))
     }
 }
 

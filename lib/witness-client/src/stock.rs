@@ -58,7 +58,7 @@ impl StockWitness {
                 "its `url` must have a host, and besides that only a port and a path"
             );
             Ok(Endpoint::new(
-                client.heeding_proxy(),
+                client.heeding_proxy().heeding_retry_after(),
                 &format!("{host}:{}{}", port.unwrap_or(usual_port), uri.path()),
             ))
         };

@@ -81,6 +81,8 @@ impl Doorman {
                     None => platform::system_authorities(None).and_then(https),
                 };
                 let client = client.context("the account service's ca_pem is not a certificate")?;
+                // A 429 may be about one account, which must not shut out the others.
+                let client = client.heeding_retry_after_of(&[StatusCode::SERVICE_UNAVAILABLE]);
                 Ok(Self::Service {
                     client: client.with_response_limit(MAX_ANSWER_BYTES),
                     address,

@@ -18,7 +18,7 @@ use http::{
 };
 use rustls::pki_types::ServerName;
 use serving::{Budget, Cork};
-use tokio::{net::TcpStream, time::sleep};
+use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 
 use crate::Response;
@@ -75,8 +75,7 @@ impl Link {
         let address = transport::whereabouts(address);
         let authority: Authority = address.parse()?;
         let name = ServerName::try_from(authority.host().trim_matches(['[', ']']).to_owned())?;
-        let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
+        let socket = transport::dial(address).await?;
         let mut http2 = h2::client::Builder::new();
         http2.initial_window_size(WINDOW_BYTES).initial_connection_window_size(WINDOW_BYTES);
         http2.enable_push(false).max_header_list_size(MAX_HEADER_BYTES).initial_max_send_streams(MAX_STREAMS);
