@@ -20,6 +20,7 @@ pub mod domain_name;
 mod expr;
 mod notes;
 mod sample;
+mod sentence;
 mod term;
 mod words;
 
@@ -37,6 +38,7 @@ pub use crate::{
     expr::{Expr, Row, Value},
     notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
     sample::Sample,
+    sentence::sentence,
     term::{Operation, Term},
 };
 

@@ -93,6 +93,11 @@ impl CertifiedChip {
         Some(Self { key: contents.key.to_vec(), hardware_id, generation, level, is_emulated })
     }
 
+    /// Whether its vendor says that it is an ordinary program.
+    pub fn is_emulated(&self) -> bool {
+        self.is_emulated
+    }
+
     /// The patch level that the vendor certified.
     pub fn level(&self) -> PatchLevel {
         self.level

@@ -1,5 +1,6 @@
 //! What the log adds up to. No I/O.
 
+use attest::ChipCertificate;
 use protocol::{Build, Catalog, CheckedJob, Day, Endorsers, Hash, LoggedJob, Model, Slot, Slots};
 use serde::Serialize;
 use tlog::Witnessed;
@@ -54,6 +55,8 @@ pub struct JobAccount {
     pub id: Hash,
     /// As the operator wrote it.
     pub name: String,
+    /// What it asks of each phone, as a sentence.
+    pub question: String,
     /// When it collects.
     pub slots: Slots,
     /// How many releases were charged.
@@ -74,7 +77,8 @@ impl Report {
         let checked: Vec<&CheckedJob> = jobs.iter().map(|logged| &*logged.job).collect();
         let builds: Vec<_> = catalog.in_log_order(catalog.builds()).map(|(_, build)| build.clone()).collect();
         let models: Vec<_> = catalog.in_log_order(catalog.models()).map(|(_, model)| model.clone()).collect();
-        let Review { readers, notes, findings } = Review::with_former(catalog, endorsers, former);
+        let Review { readers, mut notes, findings } = Review::with_former(catalog, endorsers, former);
+        notes.extend(trust_in_the_operator(catalog, endorsers));
         Self {
             deployment: catalog.trust().deployment.clone(),
             size: head.checkpoint().size,
@@ -97,6 +101,22 @@ impl Report {
     }
 }
 
+/// The ways in which a deployment that passes still rests on its operator's word.
+fn trust_in_the_operator(catalog: &Catalog, endorsers: &Endorsers) -> impl Iterator<Item = String> {
+    let is_emulated =
+        |chip: &ChipCertificate| chip.verify(&catalog.trust().vendor).is_ok_and(|it| it.is_emulated());
+    let own = endorsers.keys.keys().filter(|name| name.starts_with(endorsing::TRIAL_PREFIX)).count();
+    let endorsers = (own > 0).then(|| {
+        let all = endorsers.keys.len();
+        format!("{own} of the {all} endorsers are trial ones: their keys are the operator's own, and they rebuild nothing")
+    });
+    let vendor = catalog.chips().values().any(is_emulated).then(|| {
+        "the chips' vendor is emulated, and is not AMD: whoever runs an aggregator can read its memory"
+            .to_owned()
+    });
+    endorsers.into_iter().chain(vendor)
+}
+
 /// The loss in the costliest 28 days, if every job that asks to be renewed is. The log does not say which are retired.
 pub fn worst_loss_with_renewals(catalog: &Catalog, today: Day) -> Loss {
     let coming = admission::coming_terms(catalog, today);
@@ -109,6 +129,7 @@ impl JobAccount {
         Self {
             id: job.id(),
             name: job.name.clone(),
+            question: question::sentence(job),
             slots: job.slots,
             releases: releases.len(),
             spending: spending(job, releases.values().map(|entry| (entry.slots, entry.share))),

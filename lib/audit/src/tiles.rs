@@ -57,12 +57,17 @@ pub(crate) async fn extend(
 /// A tile and its width. A server may delete a partial tile once it has the full one, which begins with the same.
 async fn fetch(source: &Source, id: TileId, path: fn(TileId) -> TilePath) -> Result<(Bytes, usize), Error> {
     let full = (id.width < TILE_WIDTH).then_some(TileId { width: TILE_WIDTH, ..id });
+    // An object store that allows no listing answers 403 for a file that it lacks. That accuses nobody.
+    let mut failure = source.missing(&format!("log/{}", path(id)));
     for id in [id].into_iter().chain(full) {
-        if let Some(tile) = source.find(&format!("log/{}", path(id))).await? {
-            return Ok((tile, id.width.into()));
+        match source.find(&format!("log/{}", path(id))).await {
+            Ok(Some(tile)) => return Ok((tile, id.width.into())),
+            Ok(None) => {}
+            Err(error) if matches!(failure, Error::Caught(_)) => failure = error,
+            Err(_) => {}
         }
     }
-    Err(source.missing(&format!("log/{}", path(id))))
+    Err(failure)
 }
 
 fn forged(path: TilePath) -> Error {

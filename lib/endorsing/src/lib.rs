@@ -14,4 +14,4 @@ pub use compilers::compilers_of;
 pub use expiry::{WARN_BELOW_DAYS, days_endorsed, first_to_expire};
 pub use named::{NamedSigners, USUAL_QUORUM, had_quorum};
 pub use release::{CheckedRelease, QuotedRelease, ReleaseError, require_endorsed_for};
-pub use signer::{RENEW_AFTER_DAYS, Signer, policy_of};
+pub use signer::{RENEW_AFTER_DAYS, Signer, TRIAL_PREFIX, policy_of};

@@ -56,8 +56,11 @@ impl Signer {
     }
 }
 
+/// Begins the name of each endorser whose key the operator made and holds.
+pub const TRIAL_PREFIX: &str = "trial-";
+
 /// The policy that demands a majority of `signers`, which it names `trial-1`, `trial-2` and so on.
 pub fn policy_of(signers: &[Signer]) -> Endorsers {
-    let keys = (1..).zip(signers).map(|(number, signer)| (format!("trial-{number}"), signer.key()));
+    let keys = (1..).zip(signers).map(|(number, signer)| (format!("{TRIAL_PREFIX}{number}"), signer.key()));
     Endorsers { quorum: signers.len() / 2 + 1, keys: keys.collect() }
 }

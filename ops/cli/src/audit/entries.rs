@@ -60,7 +60,11 @@ pub async fn show(mut auditor: Auditor, wanted: &str, printer: &Printer) -> Resu
     let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
     let effect = no_effect.as_ref().map(|why| format!("\nIt has no effect: {}", harmless(why)));
     let contents = if entry.is_null() { hex.clone() } else { format!("{entry:#}") };
-    let text = format!("Entry {index}, {id}{}\n\n{contents}", effect.unwrap_or_default());
+    let asks = match decode(bytes) {
+        Ok(Entry::Job(job)) => format!("\n{}", harmless(&question::sentence(&job))),
+        _ => String::new(),
+    };
+    let text = format!("Entry {index}, {id}{}{asks}\n\n{contents}", effect.unwrap_or_default());
     let fields = json!({ "index": index, "id": id, "no_effect": no_effect, "entry": entry, "hex": hex });
     Ok(printer.conclude(Verdict::Passed, &text, fields))
 }

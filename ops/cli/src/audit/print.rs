@@ -1,5 +1,7 @@
 //! An audit's results, for people or as JSON.
 
+use std::collections::BTreeSet;
+
 use audit::{Endorser, Error, Finding, JobAccount, Loss, Reader, Report};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::{Value, json};
@@ -75,9 +77,7 @@ impl Printer {
                 .skip(last.models.len())
                 .map(|model| format!("  new model {}", model.version)),
         );
-        lines.extend(
-            report.jobs.iter().skip(last.jobs.len()).map(|job| format!("  new job {}", harmless(&job.name))),
-        );
+        lines.extend(report.jobs.iter().skip(last.jobs.len()).map(|job| format!("  new job {}", asked(job))));
         let is_new = |reader: &&Reader| last.readers.iter().all(|old| old.measurement != reader.measurement);
         let new_readers = report.readers.iter().filter(is_new);
         lines.extend(new_readers.map(|reader| format!("  new reader {}", reader.measurement.short())));
@@ -123,6 +123,9 @@ fn whole(report: &Report) -> String {
     if !report.jobs.is_empty() {
         let heading = ["JOB", "FROM (UTC)", "FOR", "RELEASES", "DELTA", "EPSILON", "SPENT", "LEFT"];
         lines.push(table(heading, report.jobs.iter().map(job)) + "\n");
+        // A job's terms share its name and its question.
+        let questions = BTreeSet::from_iter(report.jobs.iter().map(asked));
+        lines.push(Vec::from_iter(questions).join("\n") + "\n");
     }
     lines.push("What one installation of the app can lose in 28 days, across all jobs".into());
     lines.push(format!("until now  {}", loss(&report.loss_now)));
@@ -166,6 +169,10 @@ fn job(JobAccount { name, slots, releases, spending, .. }: &JobAccount) -> Vec<S
     });
     [vec![harmless(name), date(slots.start.time()), length(slots.len()), releases.to_string()], budget]
         .concat()
+}
+
+fn asked(job: &JobAccount) -> String {
+    harmless(&format!("{}: {}", job.name, job.question))
 }
 
 fn loss(&Loss { jobs, jobs_without_noise, epsilon, epsilon_without_meter, delta }: &Loss) -> String {

@@ -137,6 +137,9 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     assert!(lost("epsilon") > 0.3 && lost("epsilon") <= lost("epsilon_without_meter"), "{second}");
     let text = site.ok("audit");
     assert!(has_row(&text, "DELTA EPSILON SPENT LEFT") && text.ends_with("Passed.\n"), "{text}");
+    for words in [": It counts check-ins.\n", "3 of the 3 endorsers are trial ones", "vendor is emulated"] {
+        assert!(text.contains(words), "{text}");
+    }
     assert!(!text.contains('\u{1b}'), "{text}");
 
     let check = |status, bytes: &[u8]| {

@@ -29,9 +29,12 @@ async fn the_audit_accuses_no_cache_that_compresses_and_drops_partial_tiles() {
     let (client, front) = to_front(&site);
     let cache = async move |uri: Uri| {
         let answer = client.call(Method::GET, &front, uri.path(), Bytes::new(), PATIENCE).await.unwrap();
+        // An object store that allows no listing says the first.
+        let gone =
+            if uri.path().contains("/entries/") { StatusCode::FORBIDDEN } else { StatusCode::NOT_FOUND };
         let mut zipped = GzEncoder::new(Vec::new(), Compression::fast());
         zipped.write_all(if uri == "/log/checkpoint" { &checkpoint } else { &answer.body }).unwrap();
-        let status = if uri.path().contains("/000.p/") { StatusCode::NOT_FOUND } else { answer.status };
+        let status = if uri.path().contains("/000.p/") { gone } else { answer.status };
         (status, [("content-encoding", "gzip")], zipped.finish().unwrap())
     };
     let listener = transport::listen("127.0.0.1:0").await.unwrap();

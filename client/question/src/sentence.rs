@@ -1,0 +1,24 @@
+//! A whole job's question in plain English, for auditors and for a phone's owner.
+
+use protocol::Job;
+
+use crate::Question;
+
+/// What `job` asks of each phone, in one sentence. It is made from what phones compute, and not from the operator's notes.
+pub fn sentence(job: &Job) -> String {
+    let Ok(question) = job.question.parse::<Question>() else {
+        return format!("It asks something that this release cannot read: {}", job.question);
+    };
+    let meaning = |name: &String| question.select.get(name).map(ToString::to_string);
+    let mut words = format!("It counts {}", question.from.replace('_', "-"));
+    words.extend(question.filter.iter().map(|test| format!(" where {test}")));
+    let columns = job.dimensions.iter().map(|it| meaning(&it.column).unwrap_or_else(|| it.column.clone()));
+    words.extend(
+        columns.enumerate().map(|(at, it)| format!("{} by {it}", if at == 0 { "," } else { " and" })),
+    );
+    let sums = Vec::from_iter(job.counters.iter().filter_map(|it| meaning(&it.name)));
+    if !sums.is_empty() {
+        words += &format!(", and adds up: {}", sums.join("; "));
+    }
+    words + "."
+}
