@@ -21,7 +21,7 @@ use transport::{PlainText, Problem, StatusCode, read_body};
 
 use crate::{
     Ancestry, Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine,
-    Message, Name, Owner, ProcessId, PublicKey, Request, Seat, Status,
+    Message, Owner, ProcessId, PublicKey, Request, Seat, Status,
     client::PATH,
     link::{LinkKey, MAC_HEADER, Sender},
     wire::MAX_MESSAGE_BYTES,
@@ -128,11 +128,6 @@ impl Server {
     /// How far it has caught up.
     pub fn status(&self) -> Status {
         self.memory().keeper.status()
-    }
-
-    /// Whether it holds any vote in that register, synced or not.
-    pub fn has_voted(&self, name: Name) -> bool {
-        self.memory().keeper.stored().state(name).vote.is_some()
     }
 
     /// Why answers are waiting for the disk, while they are.
