@@ -21,6 +21,7 @@ mod expr;
 mod notes;
 mod ranges;
 mod sample;
+mod sentence;
 mod term;
 mod words;
 
@@ -39,6 +40,7 @@ pub use crate::{
     notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
     ranges::OPENS_ITS_OWN_TESTS,
     sample::Sample,
+    sentence::sentence,
     term::{Operation, Term},
 };
 
