@@ -19,7 +19,9 @@ mod count;
 pub mod domain_name;
 mod expr;
 mod notes;
+mod ranges;
 mod sample;
+mod sentence;
 mod term;
 mod words;
 
@@ -36,7 +38,9 @@ pub use crate::{
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
     notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
+    ranges::OPENS_ITS_OWN_TESTS,
     sample::Sample,
+    sentence::sentence,
     term::{Operation, Term},
 };
 
