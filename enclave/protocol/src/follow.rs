@@ -22,8 +22,9 @@ pub struct LogUpdate {
     pub entries: Vec<Bytes>,
 }
 
-/// New entries and a new time, proven to be what the witnesses cosigned.
-#[derive(Clone, Debug)]
+/// New entries and a new time, proven to be what the witnesses cosigned. It can be decoded only so that a test can
+/// make one up. No enclave takes one from outside.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Advance {
     pub(crate) from: u64,
     pub(crate) time: u64,
