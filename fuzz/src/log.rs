@@ -1,6 +1,6 @@
 //! The log's text formats, its proofs, and what a witness is asked.
 
-use std::{fs, path::Path, sync::LazyLock};
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use log_copy::{TilePath, decode_bundle, encode_bundle};
@@ -11,7 +11,7 @@ use witness::Judge;
 use crate::{
     numbered,
     operator::{LOG, ORIGIN, TRUST, head, note},
-    script, write_script,
+    script,
 };
 
 const SIZE: u64 = 300;
