@@ -4,7 +4,6 @@ use std::fs;
 
 use configuration::Configuration;
 use deployment::Role;
-use serde_json::Value;
 
 use super::{
     CROWD, DAY, HOUR, assert_the_log_is_kept, assert_the_releases_and_the_budgets_are_kept,
@@ -15,6 +14,8 @@ use crate::site::eventually;
 
 const ARCHIVE: &str = "bridged.tar.xz";
 const SDKS: [&str; 3] = ["a628eab1", "0a02a54c", "259f7c71"];
+/// Two phones that came for their verdicts, and one with each of those.
+const EARLIER_IN_THE_WEEK: u64 = 5;
 
 #[test]
 fn from_a628eab1() {
@@ -75,14 +76,9 @@ fn assert_it_opens_whole(old: &Fixture, revoked: &[&str]) {
         old.set_clock(today + day * DAY + 2 * HOUR, 240.0);
         old.read(&format!("release get daily {}", day + 12));
     }
-    let week = old.read("release get weekly 2");
-    let number = |pointer| week.pointer(pointer).and_then(Value::as_f64).expect(pointer);
-    let (estimate, noise) = (number("/rows/0/estimates/0/value"), number("/columns/0/standard_deviation"));
-    // Noise fails this once in 500 million runs. Up to eight phones besides the crowd may have answered.
-    assert!(
-        (estimate - (CROWD + 4) as f64).abs() < 4.0 + 6.0 * noise && 16.0 * noise < CROWD as f64,
-        "{week}"
-    );
+    let check_ins = |release| old.read(&format!("release get {release}"))["coverage"]["check_ins"].clone();
+    assert_eq!(check_ins("daily 13"), CROWD + SDKS.len() as u64);
+    assert_eq!(check_ins("weekly 2"), EARLIER_IN_THE_WEEK + CROWD + SDKS.len() as u64);
     assert_eq!(uploads_closed(old), old.seen("uploads.json").as_u64().unwrap() + SDKS.len() as u64);
     old.assert_nothing_is_set_aside();
 }
