@@ -201,7 +201,7 @@ def check_the_run(folder: Path, start: Start) -> None:
     attempts = (it["attempt"] for it in events if "attempt" in it)
     said_closed = {sealed_to[it["serial"]] for it in attempts if it["answer"] == "closed"}
     demand(said_closed <= {measurements[0]}, "a later build said `closed`, where it owes a verdict")
-    print(f"All {len(sealed_to)} uploads were counted once, by {len(set(measurements))} builds, and all releases came out.")
+    print(f"{len(sealed_to)} uploads were counted once, by {len(set(measurements))} builds. All releases came out.")
 
 
 def counted_serials(events: list[dict[str, Any]]) -> set[int]:
