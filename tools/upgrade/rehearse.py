@@ -1,8 +1,8 @@
 """Usage: rehearse.py [START ...]
 
-Takes earlier releases to the code in target/debug, under one unbroken load and as the manual says. This is `make upgrade-test`.
-Each release's own programs make and run its deployment. One that has Raft, or lacks TLS, goes by way of the bridge's.
-The folder stays if a check fails.
+Takes earlier releases to the code in target/debug, under one unbroken load and as the manual says.
+This is `make upgrade-test`. Each release's own programs make and run its deployment. One that has Raft, or lacks TLS,
+goes by way of the bridge's. The folder stays if a check fails.
 """
 
 import hashlib
