@@ -71,7 +71,7 @@ fn start(machine: MachineId, operator: &RoleToken) {
     kernel().start(machine, move || {
         let store = Store::open(DataFolder::claim(FOLDER, "simulated")?, 0)?;
         Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let identity = callers.identity(transport::PlainText::Refused);
+            let identity = callers.identity();
             let routes = store::routes(store, NodeId(0), &callers, &[]);
             match transport::serve_as(transport::listen(ADDRESS).await?, identity, routes).await {}
         })

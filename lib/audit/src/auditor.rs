@@ -51,13 +51,12 @@ impl Auditor {
         endorsers: Endorsers,
         source: Source,
         witnesses: &BTreeMap<String, String>,
-        plain_text: transport::PlainText,
         memory: Memory,
     ) -> Result<Self, Error> {
         Ok(Self {
             endorsers,
             former: Vec::new(),
-            witnesses: Witnesses::new(&trust.ledger, witnesses, plain_text),
+            witnesses: Witnesses::new(&trust.ledger, witnesses),
             head: memory.recall(&trust.ledger)?,
             tree: Tree::default(),
             catalog: Catalog::new(Arc::new(trust)),

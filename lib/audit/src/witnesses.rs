@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use futures_util::future::join_all;
 use serde::Serialize;
 use tlog::{Ed25519, Policy, Signed, Tree, VerifierKey};
-use transport::{Client, PlainText};
+use transport::Client;
 use witness_client::{StockWitness, Witness};
 
 use crate::Error;
@@ -39,10 +39,10 @@ pub struct WitnessAnswer {
 
 impl Witnesses {
     /// Those of `policy` that have an address in `addresses`, which are by name.
-    pub fn new(policy: &Policy, addresses: &BTreeMap<String, String>, plain_text: PlainText) -> Self {
+    pub fn new(policy: &Policy, addresses: &BTreeMap<String, String>) -> Self {
         let reachable = policy.witnesses.iter().filter_map(|key| Some((key, addresses.get(key.name())?)));
         let client = |(key, address): (&tlog::VerifierKey, &String)| {
-            let client = Client::to(key.public_key(), plain_text).heeding_proxy();
+            let client = Client::to(key.public_key()).heeding_proxy();
             Witness::new(client, address, key.clone(), policy.log.clone())
         };
         let is_proxied = |address: &str| address.split('/').next().is_some_and(transport::has_plain_proxy);

@@ -16,7 +16,7 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
-use transport::{ACCEPT_PAUSE, Dialer, Identity, PlainText, Stream};
+use transport::{ACCEPT_PAUSE, Dialer, Identity, Stream};
 
 use crate::{Call, KeyName, Step, out_of_turn};
 
@@ -72,8 +72,6 @@ pub enum KeyErrand {
 pub struct Pass {
     /// What the caller shows, once the other has proved its identity.
     word: Hash,
-    /// What it shows without TLS. The network may have seen it, so it is good nowhere else.
-    plain_word: Hash,
     identity: Identity,
     dialer: Dialer,
 }
@@ -83,33 +81,24 @@ pub struct Peer(Stream);
 
 impl Pass {
     /// The pass that goes with the hosts' shared secret.
-    pub fn of(peer_seed: &Seed, plain_text: PlainText) -> Self {
+    pub fn of(peer_seed: &Seed) -> Self {
         let derive = |purpose: &[u8]| Hash::of_parts(&[purpose, peer_seed.bytes()]);
-        let identity = Identity::of(&derive(b"tally aggregator hosts' key v1\n").0, plain_text);
-        Self {
-            word: derive(b"tally aggregator hosts' pass v2\n"),
-            plain_word: derive(b"tally aggregator hosts' pass v1\n"),
-            dialer: identity.dialer(),
-            identity,
-        }
+        let identity = Identity::of(&derive(b"tally aggregator hosts' key v1\n").0);
+        Self { word: derive(b"tally aggregator hosts' pass v2\n"), dialer: identity.dialer(), identity }
     }
 
     /// What a host proves to those that dial it.
     pub fn identity(&self) -> &Identity {
         &self.identity
     }
-
-    fn word(&self, has_tls: bool) -> Hash {
-        if has_tls { self.word } else { self.plain_word }
-    }
 }
 
 impl Peer {
     /// Connects to a host that has what is `wanted`.
     pub async fn dial(address: &str, pass: &Pass, wanted: Wanted) -> io::Result<Self> {
-        let (stream, has_tls) = within(CONNECT_TIMEOUT, pass.dialer.dial(address)).await?;
+        let stream = within(CONNECT_TIMEOUT, pass.dialer.dial(address)).await?;
         let mut peer = Self(stream);
-        peer.write_message(&encode(&(pass.word(has_tls), wanted))).await?;
+        peer.write_message(&encode(&(pass.word, wanted))).await?;
         let patience = if matches!(wanted, Wanted::Chunk(_)) { CHUNK_TIMEOUT } else { TIMEOUT };
         match within(patience, peer.0.read_u8()).await? {
             1 => Ok(peer),
@@ -225,12 +214,12 @@ pub async fn serve(listener: TcpListener, pass: Pass, holder: Arc<impl Holder>) 
 
 async fn greet(socket: TcpStream, ours: Pass, holder: Arc<impl Holder>) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    let (stream, has_tls) = within(TIMEOUT, ours.identity.accept(socket)).await?;
+    let stream = within(TIMEOUT, ours.identity.accept(socket)).await?;
     let mut peer = Peer(stream);
     let hello = within(TIMEOUT, peer.read_message(MAX_HELLO_BYTES)).await?;
     let (word, wanted): (Hash, Wanted) = decode(&hello).map_err(io::Error::other)?;
     // Hashes are compared, so the time taken says nothing of use about the pass.
-    if Hash::of(&word.0) != Hash::of(&ours.word(has_tls).0) {
+    if Hash::of(&word.0) != Hash::of(&ours.word.0) {
         return Err(io::Error::other("it is not an aggregator of this deployment"));
     }
     holder.answer(wanted, peer).await

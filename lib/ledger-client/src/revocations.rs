@@ -12,7 +12,7 @@ use http::Method;
 use protocol::{decode, encode};
 use tlog::{Hash, Policy};
 use tokio::time::sleep;
-use transport::{Client, PlainText, Revoked};
+use transport::{Client, Revoked};
 
 use crate::{APPEND_WAIT, Ledger, MARGIN};
 
@@ -40,7 +40,7 @@ impl Ledger {
         policy: &Policy,
         revoked: &Revoked,
     ) -> impl Future<Output = Infallible> + Send + use<> {
-        let client = Client::to(policy.log.public_key(), PlainText::Refused).allowing_for_narrow_lines();
+        let client = Client::to(policy.log.public_key()).allowing_for_narrow_lines();
         heed_revocations(revoked.clone(), self.0.addresses().to_vec(), move |address, path| {
             let client = client.clone();
             async move {

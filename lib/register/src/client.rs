@@ -11,7 +11,7 @@ use tokio::{
     sync::{Semaphore, mpsc},
     time::Instant,
 };
-use transport::{Bytes, CallError, Client, PlainText, Problem};
+use transport::{Bytes, CallError, Client, Problem};
 
 use crate::{
     Answer, Call, Caller, DecodeError, End, Found, Keys, Leader, MAX_SEATS, Machine, Message, Name, Outcome,
@@ -95,17 +95,11 @@ pub struct Driver<M> {
 
 impl Keepers {
     /// For the `owner` whose secret is `seed`. Messages are authenticated even in plain text.
-    pub fn of_owner(
-        plain_text: PlainText,
-        seats: &[Seat],
-        owner: Owner,
-        seed: &[u8; 32],
-    ) -> Result<Self, BadSeats> {
-        Self::new(plain_text, MAX_MESSAGE_BYTES, seats, Keys::of_owner(owner, seed), seed)
+    pub fn of_owner(seats: &[Seat], owner: Owner, seed: &[u8; 32]) -> Result<Self, BadSeats> {
+        Self::new(MAX_MESSAGE_BYTES, seats, Keys::of_owner(owner, seed), seed)
     }
 
     pub(crate) fn new(
-        plain_text: PlainText,
         answer_limit: usize,
         seats: &[Seat],
         keys: Keys,
@@ -116,7 +110,7 @@ impl Keepers {
         let link = |Seat { key, address }: &Seat| {
             let (host, prefix) = address.split_at(address.find('/').unwrap_or(address.len()));
             let path = [prefix.trim_end_matches('/'), PATH].concat();
-            let client = Client::to(key.bytes(), plain_text).with_response_limit(answer_limit);
+            let client = Client::to(key.bytes()).with_response_limit(answer_limit);
             let key = LinkKey::to_keeper(seed, *key).ok_or(BadSeats)?;
             Ok(Link {
                 client: client.with_token(key.token()),

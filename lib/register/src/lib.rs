@@ -13,7 +13,7 @@
 //! # async fn example(seats: &[register::Seat], seed: &[u8; 32]) -> anyhow::Result<()> {
 //! use register::{Keepers, Name, Owner};
 //!
-//! let keepers = Keepers::of_owner(transport::PlainText::Refused, seats, Owner::Ledger, seed)?;
+//! let keepers = Keepers::of_owner(seats, Owner::Ledger, seed)?;
 //! let mut taking = keepers.take_over(keepers.caller(Name::Log));
 //! taking.won().await?;
 //! let mut leader = taking.into_leader();

@@ -17,7 +17,7 @@ use tokio::{
     sync::{Notify, watch},
     task::{JoinHandle, spawn_blocking},
 };
-use transport::{PlainText, Problem, StatusCode, read_body};
+use transport::{Problem, StatusCode, read_body};
 
 use crate::{
     Ancestry, Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine,
@@ -45,8 +45,6 @@ pub struct Setup {
     pub seats: Vec<Seat>,
     /// Whose registers it keeps. All keepers must list the same, since one cannot copy what it cannot check.
     pub owners: BTreeMap<Owner, PublicKey>,
-    /// Whether it may call its peers without TLS.
-    pub plain_text: PlainText,
 }
 
 /// A keeper's process. Clones are the same one.
@@ -74,13 +72,13 @@ impl Server {
     /// Opens the file, which blocks. The future writes it, and catches up from the peers. Nothing is answered unless it runs.
     /// A disk that cannot be written, now or later, only makes answers wait.
     pub fn open(setup: Setup) -> Result<(Self, impl Future<Output = Infallible> + Send)> {
-        let Setup { folder, seed, seats, owners, plain_text } = setup;
+        let Setup { folder, seed, seats, owners } = setup;
         let (own, keys) = (PublicKey::of(seed.bytes()), Keys::public(owners.clone()));
         let seat = seats
             .iter()
             .position(|seat| seat.key == own)
             .context("this keeper's key is in none of the seats")?;
-        let peers = Keepers::new(plain_text, MAX_SUMMARY_BYTES, &seats, keys.clone(), seed.bytes())?;
+        let peers = Keepers::new(MAX_SUMMARY_BYTES, &seats, keys.clone(), seed.bytes())?;
         let (stored, condition) = Disk::read(&folder).with_context(|| folder.display().to_string())?;
         let disk = Disk::create(&folder, &stored.snapshot());
         if condition == Condition::Damaged {

@@ -32,7 +32,7 @@ async fn main() -> Result<()> {
     let client = Client::holding(operator.shown_to(Party::Aggregator));
     let remote = Remote::new(client, NodeId(0), listener.local_addr()?.to_string(), Duration::from_secs(60));
     let routes = store::routes(store.clone(), NodeId(0), &operator.callers_of(Party::Aggregator), &[]);
-    let identity = operator.callers_of(Party::Aggregator).identity(operator.plain_text());
+    let identity = operator.callers_of(Party::Aggregator).identity();
     tokio::spawn(transport::serve_as(listener, identity, routes));
 
     let mut results = CASES.map(|_| (Vec::new(), Vec::new()));

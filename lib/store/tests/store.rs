@@ -414,10 +414,8 @@ async fn over_http_only_the_named_store_answers_and_only_to_its_roles() {
     let listener = transport::listen("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let (store, callers) = (open(folder.path(), u64::MAX).unwrap(), operator.callers_of(Party::Aggregator));
-    let (identity, routes) = (
-        callers.identity(operator.plain_text()),
-        store::routes(store, NodeId(1), &callers, &[Party::Aggregator]),
-    );
+    let (identity, routes) =
+        (callers.identity(), store::routes(store, NodeId(1), &callers, &[Party::Aggregator]));
     tokio::spawn(transport::serve_as(listener, identity.clone(), routes));
     let client = |role| Client::holding(operator.for_role(role).shown_to(Party::Aggregator));
     let remote = |client, node| Remote::new(client, NodeId(node), &address, PATIENCE);

@@ -19,7 +19,7 @@ use rustls::ClientConfig;
 use tokio::sync::Semaphore;
 
 use crate::{
-    BearerToken, Dialer, PeerCertificate, PlainText, Problem, ServerKey,
+    BearerToken, Dialer, PeerCertificate, Problem, ServerKey,
     lingering::{Lingering, MAX_LINGERING},
     link::{Failure, Link},
     proxy,
@@ -77,7 +77,7 @@ pub enum CallError {
     #[error("cannot connect to {address}: {cause}")]
     Unreachable { address: String, cause: String },
     #[error("{address} is not the server that was meant: {cause}")]
-    Stranger { address: String, cause: String },
+    Stranger { address: String, cause: String, has_tls: bool },
     #[error("the connection to {address} broke before it had answered: {cause}")]
     Broken { address: String, cause: String },
     #[error("{address} did not answer within {timeout:?}")]
@@ -91,12 +91,12 @@ pub enum CallError {
 impl Client {
     /// A client that shows a role's `token`, and only to a server that proves that it knows that token's hash.
     pub fn holding(token: BearerToken) -> Self {
-        Self::to(token.server_key(), token.plain_text()).with_token(token)
+        Self::to(token.server_key()).with_token(token)
     }
 
     /// A client for the server that has `key`, such as a witness.
-    pub fn to(key: impl Into<ServerKey>, plain_text: PlainText) -> Self {
-        Self::new(Dialer::to(key.into(), plain_text))
+    pub fn to(key: impl Into<ServerKey>) -> Self {
+        Self::new(Dialer::to(key.into()))
     }
 
     /// A client for HTTPS. The server's name is the host in each call's address.
@@ -232,7 +232,9 @@ impl Client {
             |error| {
                 let (address, cause) = (address.to_owned(), root(&error));
                 match error.downcast::<Stranger>() {
-                    Ok(_) => CallError::Stranger { address, cause },
+                    Ok(it) => {
+                        CallError::Stranger { address, cause, has_tls: matches!(it, Stranger::WrongKey) }
+                    }
                     Err(_) => CallError::Unreachable { address, cause },
                 }
             },

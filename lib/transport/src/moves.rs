@@ -37,12 +37,9 @@ pub fn whereabouts(address: &str) -> String {
 
 /// The [`MOVES_FILE`], as it was at one moment.
 #[derive(Clone, Default)]
-pub struct Whereabouts(Vec<(String, String)>, u64);
+pub struct Whereabouts(Vec<(String, String)>);
 
 impl Whereabouts {
-    /// Begins the comment that gives [`Self::serial`].
-    pub const SERIAL: &str = "# serial ";
-
     /// It is empty if there is none to heed. While the file cannot be used, it is as it last could be.
     pub fn read() -> Self {
         let Some(last) = HEEDED.get() else { return Self::default() };
@@ -80,18 +77,7 @@ impl Whereabouts {
                 }
             }
         }
-        let serial = text.lines().find_map(|line| line.strip_prefix(Self::SERIAL)?.trim().parse().ok());
-        Ok(Self(moves, serial.unwrap_or(0)))
-    }
-
-    /// A number that rises whenever a machine is declared lost, or ceases to be, so that the older of two copies can be told.
-    pub fn serial(&self) -> u64 {
-        self.1
-    }
-
-    /// Whether the machine that is dialled for `address` was declared lost.
-    pub fn is_written_off(&self, address: &str) -> bool {
-        self.0.iter().any(|(old, new)| old == self.of(address) && new == WRITTEN_OFF)
+        Ok(Self(moves))
     }
 
     /// Each old address, with the new one or [`WRITTEN_OFF`].

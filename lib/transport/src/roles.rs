@@ -33,7 +33,7 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{BearerToken, Identity, NotABearerToken, PlainText, Problem, Revoked, ServerKey, shown_bearer};
 
-/// Begins every token that is never to be sent in plain text, which is all but those made by a release without TLS.
+/// Begins every token but those made by a release without TLS.
 const TLS_ONLY: &str = "tls-";
 
 /// Whoever holds a token. All the machines of one role are one party.
@@ -87,7 +87,7 @@ impl RoleToken {
         self.0.reveal()
     }
 
-    /// What its holder's links put up with, in both directions.
+    /// Whether it is from a release without TLS.
     pub fn plain_text(&self) -> PlainText {
         self.0.plain_text()
     }
@@ -131,21 +131,21 @@ impl BearerToken {
         ServerKey::of(&server_seed(&fingerprint(self.reveal().as_bytes())))
     }
 
-    pub(crate) fn plain_text(&self) -> PlainText {
+    fn plain_text(&self) -> PlainText {
         if self.reveal().starts_with(TLS_ONLY) { PlainText::Refused } else { PlainText::Tolerated }
     }
 }
 
 impl Callers {
     /// Their server's keys: one for each of them.
-    pub fn identity(&self, plain_text: PlainText) -> Identity {
-        self.identity_with(None, plain_text)
+    pub fn identity(&self) -> Identity {
+        self.identity_with(None)
     }
 
     /// The same, with the secret of a key that no rotation changes.
-    pub fn identity_with(&self, lasting: Option<[u8; 32]>, plain_text: PlainText) -> Identity {
+    pub fn identity_with(&self, lasting: Option<[u8; 32]>) -> Identity {
         let seeds = self.known.keys().map(|hash| server_seed(hash));
-        Identity::with_keys(&Vec::from_iter(seeds.chain(lasting)), plain_text)
+        Identity::with_keys(&Vec::from_iter(seeds.chain(lasting)))
     }
 
     /// Recognises `others` too, as a server must while tokens are being rotated.

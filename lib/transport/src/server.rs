@@ -24,7 +24,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    Identity, Limits, PeerCertificate, PlainText, Problem, RequestBody,
+    Identity, Limits, PeerCertificate, Problem, RequestBody,
     activity::{Activity, Turn, Watched},
     connections::{ACCEPT_PAUSE, Connections, SWEEP_EVERY},
 };
@@ -74,9 +74,10 @@ pub async fn serve_within(
     router: Router,
     limits: Limits,
 ) -> Infallible {
-    let plain = match identity.plain_text {
-        PlainText::Tolerated => router.clone(),
-        PlainText::Refused => router.clone().layer(from_fn(only_public_reads)),
+    let plain = if identity.serves_all_in_plain_text {
+        router.clone()
+    } else {
+        router.clone().layer(from_fn(only_public_reads))
     };
     let (secure, plain) = (handler(router), handler(plain));
     accept(listener, limits, move |socket, activity| {

@@ -28,14 +28,14 @@ use crate::{Client, PeerCertificate, proxy, whereabouts};
 /// The first byte of every TLS connection.
 const HANDSHAKE: u8 = 22;
 
-/// Whether a link may do without TLS.
+/// Whether tokens that have travelled without TLS are still good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PlainText {
-    /// It may if the other end has none, as in a628eab1 and 0a02a54c. A file that does not say is of those releases.
+    /// They are, as in a deployment that a628eab1 or 0a02a54c made, until it rotates them. Its files do not say so.
     #[default]
     Tolerated,
-    /// Never.
+    /// They are not.
     Refused,
 }
 
@@ -48,7 +48,7 @@ pub struct ServerKey([u8; 32]);
 pub struct Identity {
     tls: Arc<ServerConfig>,
     first: ServerKey,
-    pub(crate) plain_text: PlainText,
+    pub(crate) serves_all_in_plain_text: bool,
 }
 
 /// Opens connections.
@@ -56,7 +56,7 @@ pub struct Identity {
 pub struct Dialer {
     tls: Option<TlsConnector>,
     /// Without one, the server's name is the host that is dialled.
-    pinned: Option<(ServerKey, PlainText)>,
+    pinned: Option<ServerKey>,
     pub(crate) heeds_proxy: bool,
 }
 
@@ -139,36 +139,39 @@ impl PublicKeyData for ServerKey {
 impl Identity {
     /// That of a server with one key. The key may sign other things too, if none can be read as a certificate or begins with
     /// 64 spaces.
-    pub fn of(seed: &[u8; 32], plain_text: PlainText) -> Self {
-        Self::with_keys(&[*seed], plain_text)
+    pub fn of(seed: &[u8; 32]) -> Self {
+        Self::with_keys(&[*seed])
+    }
+
+    /// If `plain_text` is tolerated, it answers every HTTP request without TLS too. That is for a keeper, whose issuer learns
+    /// its key only when the tokens are rotated.
+    pub fn heeding(self, plain_text: PlainText) -> Self {
+        Self { serves_all_in_plain_text: plain_text.is_tolerated(), ..self }
     }
 
     /// There must be one at least.
-    pub(crate) fn with_keys(seeds: &[[u8; 32]], plain_text: PlainText) -> Self {
+    pub(crate) fn with_keys(seeds: &[[u8; 32]]) -> Self {
         let tls = ServerConfig::builder_with_provider(default_provider().into())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider speaks TLS 1.3")
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(ByName(seeds.iter().map(certify).collect())));
-        Self { tls: tls.into(), first: ServerKey::of(&seeds[0]), plain_text }
+        Self { tls: tls.into(), first: ServerKey::of(&seeds[0]), serves_all_in_plain_text: false }
     }
 
     /// Dials servers that have this identity.
     pub fn dialer(&self) -> Dialer {
-        Dialer::to(self.first, self.plain_text)
+        Dialer::to(self.first)
     }
 
     /// Calls them, with no token.
     pub fn client(&self) -> Client {
-        Client::to(self.first, self.plain_text)
+        Client::to(self.first)
     }
 
-    /// Makes the handshake on a connection that is not for HTTP, and says whether there was one. The caller bounds its time.
-    pub async fn accept(&self, socket: impl Duplex) -> io::Result<(Stream, bool)> {
-        match self.greet(socket).await? {
-            (_, false) if !self.plain_text.is_tolerated() => Err(io::Error::other(Stranger::NoTls)),
-            greeted => Ok(greeted),
-        }
+    /// Makes the handshake on a connection that is not for HTTP. The caller bounds its time.
+    pub async fn accept(&self, socket: impl Duplex) -> io::Result<Stream> {
+        Ok(Box::new(TlsAcceptor::from(self.tls.clone()).accept(socket).await?))
     }
 
     /// Makes the handshake if the client begins one, and says whether it did.
@@ -178,7 +181,7 @@ impl Identity {
         if socket.fill_buf().await? != [HANDSHAKE] {
             return Ok((Box::new(socket), false));
         }
-        Ok((Box::new(TlsAcceptor::from(self.tls.clone()).accept(socket).await?), true))
+        Ok((self.accept(socket).await?, true))
     }
 }
 
@@ -195,7 +198,7 @@ impl Dialer {
         Self { tls: tls.map(TlsConnector::from), pinned: None, heeds_proxy: false }
     }
 
-    pub(crate) fn to(key: ServerKey, plain_text: PlainText) -> Self {
+    pub(crate) fn to(key: ServerKey) -> Self {
         let mut roots = RootCertStore::empty();
         roots.add(key.root().into()).expect("it is well formed");
         let tls = ClientConfig::builder_with_provider(default_provider().into())
@@ -203,20 +206,12 @@ impl Dialer {
             .expect("the provider speaks TLS 1.3")
             .with_root_certificates(roots)
             .with_no_client_auth();
-        Self { pinned: Some((key, plain_text)), ..Self::new(Some(tls.into())) }
+        Self { pinned: Some(key), ..Self::new(Some(tls.into())) }
     }
 
-    /// Connects to `host:port`, and says whether that is by TLS. The caller bounds its time.
-    pub async fn dial(&self, address: &str) -> io::Result<(Stream, bool)> {
-        use io::ErrorKind::{ConnectionReset, UnexpectedEof};
-        let may_fall_back = self.pinned.is_some_and(|(_, plain_text)| plain_text.is_tolerated());
-        match self.open(address).await {
-            // In a release without TLS, a port that is not for HTTP answers a handshake with nothing.
-            Err(error) if may_fall_back && matches!(error.kind(), ConnectionReset | UnexpectedEof) => {
-                Ok((self.connect(&whereabouts(address)).await?, false))
-            }
-            opened => opened.map(|(stream, peer)| (stream, peer.is_some())),
-        }
+    /// Connects to `host:port`. The caller bounds its time.
+    pub async fn dial(&self, address: &str) -> io::Result<Stream> {
+        Ok(self.open(address).await?.0)
     }
 
     pub(crate) async fn open(&self, address: &str) -> io::Result<(Stream, Option<PeerCertificate>)> {
@@ -225,7 +220,7 @@ impl Dialer {
         let socket = self.connect(address).await?;
         let Some(tls) = &self.tls else { return Ok((socket, None)) };
         let host = address.rsplit_once(':').map_or(address, |(host, _port)| host).trim_matches(['[', ']']);
-        let name = self.pinned.map_or_else(|| host.to_owned(), |(key, _)| key.name());
+        let name = self.pinned.map_or_else(|| host.to_owned(), |key| key.name());
         let error = match tls.connect(ServerName::try_from(name).map_err(io::Error::other)?, socket).await {
             Ok(stream) => {
                 let peer = PeerCertificate::of(stream.get_ref().1);
@@ -233,11 +228,10 @@ impl Dialer {
             }
             Err(error) => error,
         };
-        let Some((_, plain_text)) = self.pinned else { return Err(error) };
+        if self.pinned.is_none() {
+            return Err(error);
+        }
         match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-            Some(rustls::Error::InvalidMessage(_)) if plain_text.is_tolerated() => {
-                Ok((self.connect(address).await?, None))
-            }
             Some(rustls::Error::InvalidMessage(_)) => Err(io::Error::other(Stranger::NoTls)),
             Some(rustls::Error::InvalidCertificate(_)) => Err(io::Error::other(Stranger::WrongKey)),
             _ => Err(error),

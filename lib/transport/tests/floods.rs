@@ -7,12 +7,11 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpSocket,
 };
-use transport::{Identity, Limits, PlainText, listen, serve_within};
+use transport::{Identity, Limits, listen, serve_within};
 
 #[tokio::test]
 async fn a_flood_from_one_address_sheds_no_connection_from_another() {
-    let (listener, identity) =
-        (listen("127.0.0.1:0").await.unwrap(), Identity::of(&[1; 32], PlainText::Refused));
+    let (listener, identity) = (listen("127.0.0.1:0").await.unwrap(), Identity::of(&[1; 32]));
     let (address, dialer) = (listener.local_addr().unwrap(), identity.dialer());
     let limits = Limits { connections: 32, request_timeout: Duration::MAX, ..Limits::default() };
     tokio::spawn(serve_within(listener, identity, Router::new().route("/", get(async || ())), limits));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tlog::{Policy, VerifierKey};
-use transport::{Client, PlainText};
+use transport::Client;
 
 /// Bounds what the issuer can make a keeper keep: three times what 40 million accounts need, with their tags.
 pub const MAX_ISSUER_BYTES: u64 = 8 << 30;
@@ -24,8 +24,8 @@ pub struct Seat {
 
 impl Seat {
     /// Calls only a server that proves this seat's key.
-    pub fn client(&self, plain_text: PlainText) -> Client {
-        Client::to(self.key.public_key(), plain_text)
+    pub fn client(&self) -> Client {
+        Client::to(self.key.public_key())
     }
 
     /// The seats that a configuration names as its `keepers`. If it names none they are those of the `witnesses`, whose

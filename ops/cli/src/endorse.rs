@@ -146,14 +146,7 @@ impl Endorser {
         let auditor = |front: &String| {
             let source = Source::new(&format!("https://{front}"), tls.clone())?;
             let memory = Memory(home.checkpoint_of(&trust));
-            Auditor::new(
-                trust.clone(),
-                endorsers.clone(),
-                source,
-                &[].into(),
-                transport::PlainText::Refused,
-                memory,
-            )
+            Auditor::new(trust.clone(), endorsers.clone(), source, &[].into(), memory)
         };
         let fronts = deployment.fronts()?;
         let auditors = fronts.iter().map(auditor).collect::<Result<_, _>>()?;

@@ -64,14 +64,8 @@ async fn public_copy(
     let (source, scratch) =
         (Source::new(&url, tls_trusting(Some(&deployment.ca_path()))?)?, tempfile::tempdir()?);
     let memory = Memory(scratch.path().join("checkpoint"));
-    let mut copy = Auditor::new(
-        deployment.trust()?,
-        deployment.endorsers()?,
-        source,
-        &BTreeMap::new(),
-        transport::PlainText::Refused,
-        memory,
-    )?;
+    let mut copy =
+        Auditor::new(deployment.trust()?, deployment.endorsers()?, source, &BTreeMap::new(), memory)?;
     let head = copy.catch_up().await.with_context(|| format!("cannot read the log at {url}"))?;
     Ok((head, copy.catalog().entries().get(from as usize..).unwrap_or_default().to_vec()))
 }

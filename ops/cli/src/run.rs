@@ -61,10 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Role::Issuer => {
             let config: issuer::Config = read_toml(&path)?;
-            wait_for_room(&config.folder, &config.listen_status, || {
-                config.callers.identity(config.token.plain_text())
-            })
-            .await?;
+            wait_for_room(&config.folder, &config.listen_status, || config.callers.identity()).await?;
             issuer::run(config).await
         }
         // These two serve phones without writing to a disk.
@@ -87,7 +84,7 @@ async fn run_node(config: tee_emulator::Config) -> Result<()> {
         "this node has no number yet: once the ledger runs, give `tally machine replace {}` again",
         host.machine
     );
-    wait_for_room(&host.folder, &host.listen_host, || host.callers.identity(host.token.plain_text())).await?;
+    wait_for_room(&host.folder, &host.listen_host, || host.callers.identity()).await?;
     let launcher = std::sync::Arc::new(launcher::KeptBuilds::new(config.clone(), &host.folder)?);
     on_one_thread(async move || node::run(host, read_trust(&config)?, launcher).await).await
 }

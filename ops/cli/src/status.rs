@@ -115,12 +115,12 @@ pub async fn run(args: Args) -> Result<()> {
         }
         if deployment.operator_token()?.plain_text().is_tolerated() {
             say!(
-                "\nThe roles' tokens are from an earlier release, so links may do without TLS: rotate them with `tally role-tokens`."
+                "\nThe roles' tokens are from an earlier release, which sent them without TLS: rotate them with `tally role-tokens`."
             );
         } else {
             for (node, _) in up.iter().filter(|(_, it)| it.plain_text.is_some_and(|it| it.is_tolerated())) {
                 say!(
-                    "\n{} still takes tokens without TLS: after `tally role-tokens retire`, update and restart it. Another party does that by `tally witness join`, with the new public/.",
+                    "\n{} still takes tokens that were sent without TLS: after `tally role-tokens retire`, update and restart it. Another party does that by `tally witness join`, with the new public/.",
                     node.name
                 );
             }

@@ -192,16 +192,15 @@ impl Secrets {
     }
 
     fn identity(&self, node: &Node, service: Service) -> Identity {
-        let refused = PlainText::Refused;
         match (node.role, node.role.party()) {
-            _ if service == Service::Partials => Pass::of(&self.aggregator_peers, refused).identity().clone(),
+            _ if service == Service::Partials => Pass::of(&self.aggregator_peers).identity().clone(),
             (Role::Ledger, Some(party)) => {
-                self.operator.callers_of(party).identity_with(Some(*self.log.bytes()), refused)
+                self.operator.callers_of(party).identity_with(Some(*self.log.bytes()))
             }
-            (_, Some(party)) => self.operator.callers_of(party).identity(refused),
-            (Role::Witness, _) => Identity::of(self.witnesses[&node.machine].bytes(), refused),
-            (Role::Keeper, _) => Identity::of(self.keepers[&node.machine].bytes(), refused),
-            _ => Identity::of(self.relays[&node.machine].bytes(), refused),
+            (_, Some(party)) => self.operator.callers_of(party).identity(),
+            (Role::Witness, _) => Identity::of(self.witnesses[&node.machine].bytes()),
+            (Role::Keeper, _) => Identity::of(self.keepers[&node.machine].bytes()),
+            _ => Identity::of(self.relays[&node.machine].bytes()),
         }
     }
 

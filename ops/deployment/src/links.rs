@@ -132,7 +132,7 @@ impl Deployment {
     pub fn identity(&self, node: &Node) -> Result<Identity> {
         let folder = self.machine(&node.machine);
         let path = folder.config(node.role);
-        let of = |tokens: Tokens| tokens.callers.identity(tokens.token.plain_text());
+        let of = |tokens: Tokens| tokens.callers.identity();
         Ok(match node.role {
             Role::Witness => read_toml::<witness::Config>(&path)?.identity(),
             Role::Keeper => read_toml::<keeper::Config>(&path)?.identity(),

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Each `host:port` that was left, and where its service is now. Then their [serial](Whereabouts::serial).
-pub(crate) struct Moves(BTreeMap<String, String>, u64);
+pub(crate) struct Moves(BTreeMap<String, String>);
 
 /// Has the machine `name` listen at `address`, on the same ports, and writes the move into every machine's folder.
 pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Result<()> {
@@ -116,12 +116,11 @@ impl Moves {
 
     fn at(path: &Path) -> Result<Self> {
         let lines = Whereabouts::load(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self(lines.lines().iter().cloned().collect(), lines.serial()))
+        Ok(Self(lines.lines().iter().cloned().collect()))
     }
 
     pub fn text(&self) -> String {
-        let serial = (self.1 > 0).then(|| format!("{}{}\n", Whereabouts::SERIAL, self.1));
-        self.0.iter().map(|(old, new)| format!("{old} {new}\n")).chain(serial).collect()
+        self.0.iter().map(|(old, new)| format!("{old} {new}\n")).collect()
     }
 
     /// Whether a call to one of `node`'s ports would be sent elsewhere.
@@ -178,7 +177,7 @@ mod tests {
 
     #[test]
     fn every_old_address_leads_to_the_newest_and_to_no_other_machine() {
-        let mut moves = Moves(BTreeMap::new(), 0);
+        let mut moves = Moves(BTreeMap::new());
         let mut add = |old: &str, new: &str| moves.add(old.into(), new.into()).map(|()| moves.text()).ok();
         add("a:1", "b:1");
         assert_eq!(add("b:1", "c:1").unwrap(), "a:1 c:1\nb:1 c:1\n");

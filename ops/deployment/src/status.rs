@@ -78,7 +78,7 @@ pub struct NodeStatus {
     pub moves: BTreeMap<String, String>,
     /// The log's size when a ledger replica last had nothing more to plan.
     pub planned_size: Option<u64>,
-    /// What a witness or a keeper does with tokens that come without TLS.
+    /// What a witness or a keeper does with tokens that have travelled without TLS.
     pub plain_text: Option<transport::PlainText>,
     /// Of a front.
     pub front: Option<FrontStatus>,
@@ -215,10 +215,9 @@ impl Operator {
             return false;
         };
         let Some(key) = key else { return !self.token.plain_text().is_tolerated() };
-        let (client, address) =
-            (Client::to(key, transport::PlainText::Tolerated), node.address(Service::Status));
+        let (client, address) = (Client::to(key), node.address(Service::Status));
         let answer = client.call(Method::GET, &address, "/livez", Bytes::new(), COMMAND_TIMEOUT).await;
-        answer.is_ok_and(|answer| answer.peer.is_none())
+        matches!(answer, Err(CallError::Stranger { has_tls: false, .. }))
     }
 
     fn client(&self, node: &Node) -> Result<Client> {
@@ -229,16 +228,22 @@ impl Operator {
         let client = match node.role.party() {
             Some(server) => Client::holding(self.token.shown_to(server)),
             // These may belong to other parties, who are not to see any token.
-            None if node.role == crate::Role::Relay => (self.deployment.server_key(node)?)
-                .map_or_else(Client::plain, |key| Client::to(key, transport::PlainText::Tolerated)),
-            None => (self.deployment.server_key(node)?)
-                .map_or_else(Client::plain, |key| Client::to(key, self.token.plain_text())),
+            None => self.deployment.server_key(node)?.map_or_else(Client::plain, Client::to),
         };
         Ok(clients.entry(node.clone()).or_insert(client).clone())
     }
 
     async fn call(&self, node: &Node, method: Method, path: &str, timeout: Duration) -> Result<Bytes> {
-        let client = self.client(node)?;
-        Ok(client.call(method, &node.address(Service::Status), path, Bytes::new(), timeout).await?.ok()?.body)
+        let address = node.address(Service::Status);
+        let call =
+            async |client: Client| client.call(method.clone(), &address, path, Bytes::new(), timeout).await;
+        let answer = match call(self.client(node)?).await {
+            // Another party may run a relay at that address, with no secret of ours.
+            Err(CallError::Stranger { has_tls: false, .. }) if node.role == crate::Role::Relay => {
+                call(Client::plain()).await
+            }
+            answer => answer,
+        };
+        Ok(answer?.ok()?.body)
     }
 }

@@ -255,7 +255,7 @@ mod tests {
         let listener = transport::listen("127.0.0.1:0").await.unwrap();
         let token = RoleToken::generate();
         let ledger = Ledger::new(vec![listener.local_addr().unwrap().to_string()], &token);
-        let identity = token.callers_of(transport::Party::Ledger).identity(token.plain_text());
+        let identity = token.callers_of(transport::Party::Ledger).identity();
         tokio::spawn(transport::serve_as(listener, identity, routes));
         let spares = Spares::new(folder.path(), "test");
         let mirror = Mirror::follow(ledger.clone(), keyless_trust().into(), platform::Clock::system());

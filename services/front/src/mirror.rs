@@ -239,8 +239,8 @@ mod tests {
 
         let call = timeout(Duration::from_secs(30), listener.accept()).await;
         let (connection, _) = call.expect("the ledger is never asked whether it has the copy").unwrap();
-        let identity = token.callers_of(transport::Party::Ledger).identity(token.plain_text());
-        let (mut connection, _) = identity.accept(connection).await.unwrap();
+        let identity = token.callers_of(transport::Party::Ledger).identity();
+        let mut connection = identity.accept(connection).await.unwrap();
         let mut request = [0; 15];
         connection.read_exact(&mut request).await.unwrap();
         assert_eq!(&request, b"HEAD /v1/blobs/");

@@ -52,7 +52,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
             .chain(crate::gateway::problem(&served))
             .collect()
     });
-    let identity = config.callers.identity(config.token.plain_text());
+    let identity = config.callers.identity();
     tokio::spawn(serve_as(status_listener, identity, config.callers.guard(&[], status).merge(health)));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");

@@ -7,7 +7,7 @@ use platform::Seed;
 use protocol::{Day, Hash, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use transport::{BearerToken, Callers, Client, PlainText, RoleToken};
+use transport::{BearerToken, Callers, Client, RoleToken};
 
 use crate::Accounts;
 
@@ -88,9 +88,13 @@ impl Config {
             }
         };
         if self.keeper_credentials.is_empty() && self.token.plain_text().is_tolerated() {
+            // Until the tokens are rotated, nothing here has the key of a keeper that runs apart from a witness.
+            let keys = self.trust.ledger.witnesses.iter().map(|key| self.keepers.is_empty().then_some(key));
+            let clients = keys.map(|key| key.map_or_else(Client::plain, |key| Client::to(key.public_key())));
             return Ok(links
                 .into_iter()
-                .map(|link| (link, Client::plain().with_token(link.token.clone())))
+                .zip(clients)
+                .map(|(link, it)| (link, it.with_token(link.token.clone())))
                 .collect());
         }
         ensure!(
@@ -98,8 +102,7 @@ impl Config {
             "`keeper_credentials` must have {} entries; run `tally machine update` here",
             links.len()
         );
-        let client =
-            |it: &KeeperCredential| Client::to(&it.key.0, PlainText::Refused).with_token(it.token.clone());
+        let client = |it: &KeeperCredential| Client::to(&it.key.0).with_token(it.token.clone());
         Ok(links.into_iter().zip(self.keeper_credentials.iter().map(client)).collect())
     }
 }

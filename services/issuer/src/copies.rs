@@ -527,11 +527,7 @@ mod tests {
         let listener = transport::listen("127.0.0.1:0").await.unwrap();
         let link = WitnessLink { address: listener.local_addr().unwrap().to_string(), token: first };
         let routes = Router::new().route("/v1/registers/{name}/0", get(async move || page));
-        tokio::spawn(transport::serve_as(
-            listener,
-            token.callers_of(Party::Ledger).identity(token.plain_text()),
-            routes,
-        ));
+        tokio::spawn(transport::serve_as(listener, token.callers_of(Party::Ledger).identity(), routes));
 
         for (tags, lacks_a_key) in [(old, true), (new, false)] {
             let (folder, client) =

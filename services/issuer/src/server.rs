@@ -68,7 +68,7 @@ pub async fn run(config: Config) -> Result<()> {
     tokio::spawn(ledger.heed_revocations(&config.trust.ledger, config.callers.revoked()));
     let health = health_routes(certificates.monitored_with(counter.clone()), Some(&config.callers));
     let status = config.callers.guard(&[], status(counter.clone(), copies.clone(), certificates));
-    let identity = config.callers.identity(config.token.plain_text());
+    let identity = config.callers.identity();
     tokio::spawn(serve_as(status_listener, identity, status.merge(health)));
     threads.first().spawn(serving::serve(listener, tls, counter.clone(), Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");

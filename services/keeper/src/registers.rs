@@ -27,7 +27,6 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
         seed: setup.seed.clone(),
         seats: setup.seats.iter().map(seat).collect(),
         owners: [(Owner::Ledger, (&setup.log).into())].into_iter().chain(aggregators).collect(),
-        plain_text: setup.plain_text,
     })?;
     let (mut tasks, mut problem, shown) = (JoinSet::new(), server.disk_problem(), setup.problems.clone());
     tasks.spawn(async { match work.await {} });

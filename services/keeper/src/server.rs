@@ -51,7 +51,7 @@ impl Config {
 
     /// What it proves in TLS.
     pub fn identity(&self) -> Identity {
-        Identity::of(self.seed.bytes(), self.plain_text)
+        Identity::of(self.seed.bytes()).heeding(self.plain_text)
     }
 }
 

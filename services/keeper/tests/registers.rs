@@ -76,7 +76,7 @@ async fn commit_twice(filled: usize) {
     let seats = Vec::from_iter(
         seats.into_iter().map(|it| register::Seat { key: (&it.key).into(), address: it.address }),
     );
-    let keepers = Keepers::of_owner(PlainText::Refused, &seats, Owner::Ledger, &LOG).unwrap();
+    let keepers = Keepers::of_owner(&seats, Owner::Ledger, &LOG).unwrap();
     for length in 1..=2 {
         let commit = async {
             let mut taking = keepers.take_over(keepers.caller(Name::Log));

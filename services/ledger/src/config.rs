@@ -83,7 +83,7 @@ pub struct Group {
 impl Config {
     /// What it proves at `listen`. The log's key is for callers whose tokens it may no longer know.
     pub fn identity(&self) -> Identity {
-        self.callers.identity_with(Some(*self.log_seed.bytes()), self.token.plain_text())
+        self.callers.identity_with(Some(*self.log_seed.bytes()))
     }
 
     /// Finds the mistakes that would otherwise show only as a ledger that never gets anywhere.
@@ -147,7 +147,7 @@ impl Config {
             }
             let address = self.witnesses.get(key.name());
             let address = address.with_context(|| format!("add {}'s address to `witnesses`", key.name()))?;
-            let client = Client::to(key.public_key(), self.token.plain_text())
+            let client = Client::to(key.public_key())
                 .with_token(LogKey::new(&self.log_seed).token_for(key, self.token.plain_text()));
             clients.push(Witness::new(client, address, key.clone(), policy.log.clone()));
         }

@@ -46,12 +46,7 @@ impl Leading {
         let seats = Vec::from_iter(config.seats()?.into_iter().map(seat));
         Ok(Self {
             cosigning: Cosigning::new(config)?,
-            keepers: Keepers::of_owner(
-                config.token.plain_text(),
-                &seats,
-                Owner::Ledger,
-                config.log_seed.bytes(),
-            )?,
+            keepers: Keepers::of_owner(&seats, Owner::Ledger, config.log_seed.bytes())?,
         })
     }
 

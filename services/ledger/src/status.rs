@@ -60,9 +60,6 @@ pub struct Status {
     /// The lines of its `moves.txt`.
     #[serde(default)]
     pub moves: BTreeMap<String, String>,
-    /// That file's serial.
-    #[serde(default)]
-    pub moves_serial: u64,
     /// If it leads and cannot publish checkpoints: why not. Until it can, time stands still and nothing is released.
     pub stalled: Option<String>,
     /// How each stock witness last answered it, by name. Only the leader's is up to date.
@@ -127,7 +124,6 @@ impl Status {
             undrained_groups: node.read(undrained_groups).unwrap_or_default(),
             planned_size: node.read(|state| planned_size(node, state)).ok().flatten(),
             problems,
-            moves_serial: transport::Whereabouts::read().serial(),
             moves: transport::Whereabouts::read().lines().iter().cloned().collect(),
             operators: node
                 .config

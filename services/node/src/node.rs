@@ -96,7 +96,7 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
     tracing::info!(node = node.config.id.0, "started");
 
     tokio::spawn(node.ledger.heed_revocations(&node.trust.ledger, node.config.callers.revoked()));
-    let identity = node.config.callers.identity(node.config.token.plain_text());
+    let identity = node.config.callers.identity();
     tokio::spawn(serve_as(listener, identity, routes::router(&node)));
     tokio::spawn(log::follow(node.clone()));
     tokio::spawn(log::keep_on_disk(node.clone(), log_file));
@@ -120,7 +120,7 @@ pub async fn run(config: NodeConfig, trust: Trust, launcher: Arc<dyn Launcher>) 
 fn keepers(config: &NodeConfig, seats: &[Seat]) -> anyhow::Result<Keepers> {
     let seat = |Seat { key, address }| register::Seat { key: (&key).into(), address };
     let seats = Vec::from_iter(seats.iter().cloned().map(seat));
-    Keepers::of_owner(config.token.plain_text(), &seats, Owner::Aggregator, config.ballot_seed.bytes())
+    Keepers::of_owner(&seats, Owner::Aggregator, config.ballot_seed.bytes())
         .with_context(|| format!("cannot use the {} keepers in this node's file", seats.len()))
 }
 

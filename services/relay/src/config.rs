@@ -8,7 +8,7 @@ use protocol::Trust;
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use transport::{Identity, PlainText};
+use transport::Identity;
 
 /// Everything that a relay needs to know. Nothing in it lets anyone read or change a count.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ pub struct Config {
 impl Config {
     /// What its status port proves in TLS.
     pub fn identity(&self) -> Option<Identity> {
-        self.status_seed.as_ref().map(|seed| Identity::of(seed.bytes(), PlainText::Refused))
+        self.status_seed.as_ref().map(|seed| Identity::of(seed.bytes()))
     }
 
     pub(crate) fn tls_to_fronts(&self) -> Result<Arc<ClientConfig>> {

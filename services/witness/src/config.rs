@@ -41,7 +41,7 @@ pub struct Config {
 impl Config {
     /// What it proves in TLS.
     pub fn identity(&self) -> Identity {
-        Identity::of(self.seed.bytes(), self.plain_text)
+        Identity::of(self.seed.bytes())
     }
 
     pub(crate) fn key(&self) -> VerifierKey {

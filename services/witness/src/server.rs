@@ -70,8 +70,7 @@ pub async fn serve(config: Config, keeper: MountKeeper, listener: TcpListener) -
     let seats = config.checked_seats()?;
     let (log, own) = (config.policy.log.clone(), config.key());
     let (identity, plain_text) = (config.identity(), config.plain_text);
-    let peer =
-        |seat: &Seat| Witness::new(seat.client(plain_text), &seat.address, seat.key.clone(), log.clone());
+    let peer = |seat: &Seat| Witness::new(seat.client(), &seat.address, seat.key.clone(), log.clone());
     let peers: Vec<_> = seats.iter().filter(|seat| seat.key != own).map(peer).collect();
     let (is_joining, is_keeper_joining) = watch::channel(false);
     let open = move || {

@@ -13,7 +13,7 @@ use std::{
 use register::{Keepers, Owner, PublicKey, Request, Seat, Server, Setup};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tempfile::TempDir;
-use transport::{Identity, PlainText};
+use transport::Identity;
 
 /// For a wait that should be short. It only keeps a failing test from hanging.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -37,13 +37,7 @@ pub fn owner_seed(owner: Owner) -> [u8; 32] {
 pub fn setup(seat: usize, seats: Vec<Seat>, folder: &Path) -> Setup {
     let owners =
         [Owner::Ledger, Owner::Aggregator, Owner::Issuer].map(|it| (it, PublicKey::of(&owner_seed(it))));
-    Setup {
-        folder: folder.into(),
-        seed: keeper_seed(seat).into(),
-        seats,
-        owners: owners.into(),
-        plain_text: PlainText::Refused,
-    }
+    Setup { folder: folder.into(), seed: keeper_seed(seat).into(), seats, owners: owners.into() }
 }
 
 pub async fn soon<T>(work: impl Future<Output = T>) -> T {
@@ -83,7 +77,7 @@ impl Cluster {
     }
 
     pub fn keepers(&self, owner: Owner) -> Keepers {
-        Keepers::of_owner(PlainText::Refused, &self.seats, owner, &owner_seed(owner)).unwrap()
+        Keepers::of_owner(&self.seats, owner, &owner_seed(owner)).unwrap()
     }
 
     /// It dies with the thread that started it.
@@ -117,9 +111,7 @@ impl Cluster {
     pub async fn until_ready(&self, seats: &[usize]) {
         for &seat in seats {
             let peer = (seat + 1) % 4;
-            let keepers =
-                Keepers::of_owner(PlainText::Refused, &self.seats, Owner::Ledger, &keeper_seed(peer))
-                    .unwrap();
+            let keepers = Keepers::of_owner(&self.seats, Owner::Ledger, &keeper_seed(peer)).unwrap();
             let is_ready =
                 async || match keepers.call(seat, &Request::Join(peer as u8)).await.map(|it| it.outcome) {
                     Ok(register::Outcome::Summary(summary)) => summary.status == register::Status::Ready,
@@ -151,6 +143,6 @@ async fn keeper_process() {
     let (seats, folder) = (seats(env::var("ADDRESSES").unwrap().split(' ')), env::var("FOLDER").unwrap());
     let (server, work) = Server::open(setup(seat.parse().unwrap(), seats, folder.as_ref())).unwrap();
     tokio::spawn(work);
-    let identity = Identity::of(&keeper_seed(seat.parse().unwrap()), PlainText::Refused);
+    let identity = Identity::of(&keeper_seed(seat.parse().unwrap()));
     match transport::serve_as(listener.try_into().unwrap(), identity, server.routes()).await {}
 }

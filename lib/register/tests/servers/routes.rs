@@ -1,7 +1,7 @@
 //! Who may ask a keeper what.
 
 use register::{BadSeats, Horizon, Keepers, Keys, Message, Name, NoAnswer, Outcome, Owner, Request, Span};
-use transport::{CallError, Identity, Method, PlainText};
+use transport::{CallError, Identity, Method};
 
 use crate::cluster::{Cluster, keeper_seed, owner_seed, soon};
 
@@ -19,8 +19,7 @@ async fn refusal(keepers: &Keepers, request: Request) -> String {
 #[tokio::test]
 async fn owners_reach_only_their_own_registers_and_peers_only_copy() {
     let cluster = Cluster::running().await;
-    let as_holder =
-        |seed| Keepers::of_owner(PlainText::Refused, &cluster.seats, Owner::Ledger, &seed).unwrap();
+    let as_holder = |seed| Keepers::of_owner(&cluster.seats, Owner::Ledger, &seed).unwrap();
     let [ledger, issuer, peer, stranger] =
         [owner_seed(Owner::Ledger), owner_seed(Owner::Issuer), keeper_seed(1), [9; 32]].map(as_holder);
     let lines =
@@ -48,7 +47,7 @@ async fn owners_reach_only_their_own_registers_and_peers_only_copy() {
         assert_eq!(soon(refusal(&stranger, request)).await, "wrong_token");
     }
     let (body, patience) = (Request::Hello.encode().into(), std::time::Duration::from_secs(60));
-    let answer = Identity::of(&keeper_seed(0), PlainText::Refused)
+    let answer = Identity::of(&keeper_seed(0))
         .client()
         .call(Method::POST, &cluster.seats[0].address, "/register", body, patience)
         .await;
@@ -58,8 +57,7 @@ async fn owners_reach_only_their_own_registers_and_peers_only_copy() {
 #[tokio::test]
 async fn one_keeper_cannot_fill_two_seats_by_a_mistake_in_a_list() {
     let cluster = Cluster::running().await;
-    let keepers =
-        |seats: &[_]| Keepers::of_owner(PlainText::Refused, seats, Owner::Ledger, &owner_seed(Owner::Ledger));
+    let keepers = |seats: &[_]| Keepers::of_owner(seats, Owner::Ledger, &owner_seed(Owner::Ledger));
     let mut seats = cluster.seats.clone();
     seats[0].address = seats[1].address.clone();
     let misled = keepers(&seats).unwrap();
@@ -82,9 +80,13 @@ async fn an_answer_from_anyone_but_the_keeper_is_no_answer() {
     let mut seats = Cluster::bound().seats.clone();
     seats[0].address = listener.local_addr().unwrap().to_string();
     let done = async || register::Answer { stamp: Default::default(), outcome: Outcome::Done }.encode();
-    tokio::spawn(transport::serve(listener, axum::Router::new().fallback(done)));
-    let keepers =
-        Keepers::of_owner(PlainText::Tolerated, &seats, Owner::Ledger, &owner_seed(Owner::Ledger)).unwrap();
+    // It has the keeper's key for TLS, but does not sign with it.
+    tokio::spawn(transport::serve_as(
+        listener,
+        Identity::of(&keeper_seed(0)),
+        axum::Router::new().fallback(done),
+    ));
+    let keepers = Keepers::of_owner(&seats, Owner::Ledger, &owner_seed(Owner::Ledger)).unwrap();
     let outcome = soon(async {
         loop {
             match keepers.call(0, &Request::Hello).await {

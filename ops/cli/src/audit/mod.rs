@@ -296,10 +296,9 @@ impl Args {
         let endorsers =
             deployment::read_toml(&endorsers).context("--endorsers must name the app's endorsers.toml")?;
         let beside = Some(policy.with_file_name("witnesses.toml")).filter(|path| path.exists());
-        let (mut addresses, mut stock, mut plain_text) = Default::default();
+        let (mut addresses, mut stock) = Default::default();
         if let Some(path) = self.witnesses.clone().or(beside) {
             (addresses, stock) = (deployment::witness_addresses(&path)?, deployment::stock_witnesses(&path)?);
-            plain_text = deployment::plain_text_at_witnesses(&path)?;
             // The file comes from the operator, and one that names nobody must not pass for the auditor's choice to ask nobody.
             let is_named = |key: &tlog::VerifierKey| {
                 addresses.contains_key(key.name()) || stock.iter().any(|it| it.key == *key)
@@ -307,7 +306,7 @@ impl Args {
             let names_some = trust.ledger.witnesses.iter().any(is_named);
             anyhow::ensure!(names_some, "the witnesses.toml names none of the policy's witnesses");
         }
-        let auditor = Auditor::new(trust, endorsers, source, &addresses, plain_text, memory)?;
+        let auditor = Auditor::new(trust, endorsers, source, &addresses, memory)?;
         Ok(auditor.with_former(former).with_stock_witnesses(&stock)?)
     }
 

@@ -299,8 +299,7 @@ impl io::Write for Blocking {
 
 /// Fails if the replica's host will not ask its enclave. If the enclave refuses, the message has no bytes.
 pub fn ask(tls: Arc<ClientConfig>, of: &Replica, wanted: Wanted) -> io::Result<Message> {
-    let (address, pass) =
-        (of.address(Service::Partials), Pass::of(&of.host().peer_seed, transport::PlainText::Refused));
+    let (address, pass) = (of.address(Service::Partials), Pass::of(&of.host().peer_seed));
     let socket = Blocking(wait(Peer::dial(&address, &pass, wanted))?.into_stream());
     let mut stream =
         StreamOwned::new(ClientConnection::new(tls, "enclave".try_into().unwrap()).unwrap(), socket);

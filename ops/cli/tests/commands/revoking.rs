@@ -41,7 +41,7 @@ fn every_server_refuses_every_old_token_as_soon_as_it_is_revoked() {
     let mut slow = stage.runtime.block_on(async {
         let node = stage.site.node("ledger-1");
         let dialer = stage.site.deployment().identity(&node).unwrap().dialer();
-        let (mut slow, _) = dialer.dial(&node.address(Service::Main)).await.unwrap();
+        let mut slow = dialer.dial(&node.address(Service::Main)).await.unwrap();
         slow.write_all(format!("POST /v1/entries HTTP/1.1\r\nHost: ledger\r\n{head}\r\n\r\n").as_bytes())
             .await
             .unwrap();

@@ -135,8 +135,7 @@ fn keepers(stage: &Stage) -> Keepers {
     let seats =
         Vec::from_iter(seats.into_iter().map(|it| Seat { key: (&it.key).into(), address: it.address }));
 
-    Keepers::of_owner(config.token.plain_text(), &seats, Owner::Aggregator, config.ballot_seed.bytes())
-        .unwrap()
+    Keepers::of_owner(&seats, Owner::Aggregator, config.ballot_seed.bytes()).unwrap()
 }
 
 /// Returns as soon as every keeper has caught up. A witness is not ready until it has cosigned too, which needs the ledger.

@@ -30,13 +30,7 @@ async fn stopped() -> Cluster {
 async fn face(cluster: &Cluster, name: &str) -> (Server, String) {
     let (folder, owners) = (cluster.path(name), [(Owner::Ledger, (&cluster.trust.ledger.log).into())].into());
     std::fs::create_dir(&folder).unwrap();
-    let setup = Setup {
-        folder,
-        seed: [3; 32].into(),
-        seats: cluster.seats(),
-        owners,
-        plain_text: transport::PlainText::Refused,
-    };
+    let setup = Setup { folder, seed: [3; 32].into(), seats: cluster.seats(), owners };
     let ((server, work), listener) =
         (Server::open(setup).unwrap(), transport::listen("127.0.0.1:0").await.unwrap());
     let address = listener.local_addr().unwrap().to_string();

@@ -248,7 +248,7 @@ impl Cluster {
     }
 
     pub fn identity(&self, server: Party) -> Identity {
-        self.token.callers_of(server).identity(self.token.plain_text())
+        self.token.callers_of(server).identity()
     }
 
     pub fn witness_identity(&self, n: usize) -> Identity {
@@ -387,7 +387,7 @@ impl Cluster {
 
     /// The keepers, as the ledger calls them.
     pub fn registers(&self) -> Keepers {
-        Keepers::of_owner(PlainText::Refused, &self.seats(), Owner::Ledger, &[9; 32]).unwrap()
+        Keepers::of_owner(&self.seats(), Owner::Ledger, &[9; 32]).unwrap()
     }
 
     pub fn seats(&self) -> Vec<register::Seat> {

@@ -102,14 +102,7 @@ impl Keys {
             chip.add(build.enclave.clone()).await?;
         }
         let (builds, (needed, failures)) = (watch::Sender::new(builds), Default::default());
-        Ok(Self {
-            launcher,
-            builds,
-            needed,
-            failures,
-            chip,
-            pass: Pass::of(&config.peer_seed, config.token.plain_text()),
-        })
+        Ok(Self { launcher, builds, needed, failures, chip, pass: Pass::of(&config.peer_seed) })
     }
 
     /// The enclave of the build with this measurement, if this node runs it.

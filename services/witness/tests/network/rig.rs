@@ -39,16 +39,22 @@ pub type Wires = Arc<[Mutex<Wire>; 4]>;
 pub struct Rig {
     pub wires: Wires,
     pub root: TempDir,
-    switchboard: String,
+    switchboards: Vec<String>,
     running: [Option<JoinHandle<anyhow::Result<()>>>; 4],
 }
 
 impl Rig {
     pub async fn new() -> Self {
         let wires = Wires::default();
-        let switchboard =
-            serve(Router::new().route("/{to}/{*path}", any(carry)).with_state(wires.clone())).await;
-        Self { wires, root: tempfile::tempdir().unwrap(), switchboard, running: Default::default() }
+        let mut switchboards = Vec::new();
+        // Each has its witness's key for TLS, so that it can read and replay what passes.
+        for index in 0..4 {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            switchboards.push(listener.local_addr().unwrap().to_string());
+            let router = Router::new().route("/{to}/{*path}", any(carry)).with_state(wires.clone());
+            tokio::spawn(transport::serve_as(listener, transport::Identity::of(&[index; 32]), router));
+        }
+        Self { wires, root: tempfile::tempdir().unwrap(), switchboards, running: Default::default() }
     }
 
     /// All four are running, and have cosigned `size` entries of `branch`.
@@ -64,14 +70,13 @@ impl Rig {
     }
 
     pub fn address(&self, index: usize) -> String {
-        format!("{}/{index}", self.switchboard)
+        format!("{}/{index}", self.switchboards[index])
     }
 
     pub fn config(&self, index: usize) -> Config {
         Config {
             segments_key: None,
-            // The switchboard reads and replays what passes, as a network can while a deployment is upgraded.
-            plain_text: PlainText::Tolerated,
+            plain_text: PlainText::Refused,
             name: format!("w{index}"),
             seed: [index as u8; 32].into(),
             listen: "127.0.0.1:0".into(),
@@ -130,7 +135,7 @@ impl Rig {
 
     pub fn client(&self, index: usize) -> Witness {
         let client =
-            Client::plain().with_token(log_key().token_for(&signer(index).vkey(), PlainText::Tolerated));
+            client_of(index).with_token(log_key().token_for(&signer(index).vkey(), PlainText::Refused));
         Witness::new(client, &self.address(index), signer(index).vkey(), log().vkey())
     }
 
@@ -145,8 +150,12 @@ impl Rig {
     /// One request, with nothing checked.
     pub async fn raw(&self, index: usize, method: Method, path: &str, body: &str) -> transport::Response {
         let address = self.wires[index].lock().unwrap().address.clone().unwrap();
-        Client::plain().call(method, &address, path, body.to_owned().into(), DEADLINE).await.unwrap()
+        client_of(index).call(method, &address, path, body.to_owned().into(), DEADLINE).await.unwrap()
     }
+}
+
+pub fn client_of(index: usize) -> Client {
+    Client::to(signer(index).vkey().public_key())
 }
 
 pub fn log_key() -> LogKey {
@@ -172,7 +181,7 @@ async fn carry(
     if let Some(token) = headers.get(AUTHORIZATION) {
         request = request.header(AUTHORIZATION, token);
     }
-    let answer = Client::plain().send(&address, request.body(body).unwrap(), DEADLINE).await;
+    let answer = client_of(to).send(&address, request.body(body).unwrap(), DEADLINE).await;
     answer.map(|answer| (answer.status, answer.body)).map_err(|_| StatusCode::BAD_GATEWAY)
 }
 

@@ -9,7 +9,7 @@ use tokio::{
     task::JoinSet,
     time::timeout,
 };
-use transport::{Client, Method};
+use transport::Method;
 
 use crate::{
     common::Branch,
@@ -61,7 +61,9 @@ fn while_the_disk_hangs_few_strangers_wait_and_reports_are_given() {
         for _ in 0..100 {
             let (address, body) = (address(&rig), renewal(5).into());
             waiting.spawn(async move {
-                Client::plain().call(Method::POST, &address, "/add-checkpoint", body, DEADLINE / 4).await
+                crate::rig::client_of(0)
+                    .call(Method::POST, &address, "/add-checkpoint", body, DEADLINE / 4)
+                    .await
             });
         }
         let first = waiting.join_next().await.unwrap().unwrap().expect("a refusal");

@@ -173,7 +173,7 @@ impl Group {
     }
 
     fn behind_gateway(replicas: Vec<Replica>, ledger: Replicas, home: Option<(TempDir, Loopback)>) -> Self {
-        let identity = replicas[0].operator.callers_of(Party::Ledger).identity(transport::PlainText::Refused);
+        let identity = replicas[0].operator.callers_of(Party::Ledger).identity();
         let gateway = Gateway::to(ledger.clone(), identity);
         replicas.iter().for_each(|replica| {
             replica.rewrite_host(|host: &mut Value| host["ledger"] = json!([gateway.address()]))

@@ -86,7 +86,7 @@ async fn relay(
 ) -> io::Result<()> {
     caller.set_nodelay(true)?;
     let mut ends: [Stream; 2] = match identity {
-        Some(identity) => [identity.accept(caller).await?.0, identity.dialer().dial(&target).await?.0],
+        Some(identity) => [identity.accept(caller).await?, identity.dialer().dial(&target).await?],
         None => {
             let callee = TcpStream::connect(target).await?;
             callee.set_nodelay(true)?;

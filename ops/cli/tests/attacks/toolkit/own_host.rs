@@ -130,9 +130,8 @@ impl OwnHost {
         let (address, host) = (node.address(Service::Partials), node.host());
         let wanted =
             Wanted::OfNode { node: host.id.0, build: operator.build.measurement, errand: KeyErrand::Take };
-        let mut peer = persist("its host to answer", || {
-            wait(Peer::dial(&address, &Pass::of(&host.peer_seed, transport::PlainText::Refused), wanted))
-        });
+        let mut peer =
+            persist("its host to answer", || wait(Peer::dial(&address, &Pass::of(&host.peer_seed), wanted)));
         _ = wait(peer.carry(self.enclave.begin(Request::TakeKeys).unwrap()));
         self.keys()
     }

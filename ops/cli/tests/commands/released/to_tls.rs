@@ -1,8 +1,8 @@
-//! A deployment from a release without TLS refuses plain text, and every token that travelled so, once its tokens are rotated.
+//! A deployment from a release without TLS refuses plain text at once, and every token that travelled so once its tokens are rotated.
 
 use deployment::{Binaries, Cluster, Role, Service, read_toml};
 use platform::FencingToken;
-use transport::{Bytes, Client, Method, PlainText, StatusCode};
+use transport::{Bytes, Client, Method, StatusCode};
 
 use super::fixture::{Fixture, with_archive};
 use crate::{
@@ -27,7 +27,7 @@ fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
     let witness = &ledger.trust.ledger.witnesses[0];
     let registers = format!("/v1/registers?term={}", FencingToken::default());
     let refusals = || {
-        let with = |token| Client::to(witness.public_key(), PlainText::Refused).with_token(token);
+        let with = |token| Client::to(witness.public_key()).with_token(token);
         let plain = Client::plain().with_token(deployment.operator_token().unwrap().for_metrics());
         [
             ask(plain.clone(), "ledger-1", "/metrics") == StatusCode::FORBIDDEN,
@@ -39,7 +39,7 @@ fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
 
     let up = site.up();
     assert!(eventually(|| site.run("status")).contains("without TLS"));
-    assert_eq!(refusals(), [false; 3]);
+    assert_eq!(refusals(), [true, true, false]);
     drop(up);
     shell(site, "mkdir elsewhere; tar -C tally-local/machines --exclude=data -c . | tar -C elsewhere -x", "");
     let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
@@ -47,7 +47,11 @@ fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
         eventually(|| site.run(&format!("role-tokens {step}")));
         cluster.present().for_each(|process| process.restart().unwrap());
         let said = eventually(|| site.run("status"));
-        assert_eq!(said.contains("witness-1 still takes tokens without TLS"), step == "switch", "{said}");
+        assert_eq!(
+            said.contains("witness-1 still takes tokens that were sent without TLS"),
+            step == "switch",
+            "{said}"
+        );
     }
     let rotated: issuer::Config = read_toml(&deployment.machine("issuer-1").config(Role::Issuer)).unwrap();
     assert!(issuer.old_tags_before.is_none() && rotated.old_tags_before.is_some());
