@@ -8,7 +8,7 @@ use platform::{Seed, replace_file};
 use protocol::{Day, Hash};
 use serde::Deserialize;
 use tlog::{Policy, VerifierKey};
-use transport::{Callers, Identity, PlainText, RoleToken, ServerKey};
+use transport::{Callers, Identity, PlainText, ServerKey};
 use witness_client::{LogKey, Seat};
 
 use crate::{Deployment, Node, Role, Topology, files::edit, moves::publish_addresses, read_toml};
@@ -19,7 +19,6 @@ pub(crate) const SERVER_KEYS: &str = "admin/server-keys.toml";
 /// The part of a role's file that makes its identity.
 #[derive(Deserialize)]
 struct Tokens {
-    token: RoleToken,
     callers: Callers,
 }
 
