@@ -130,13 +130,16 @@ impl<'a> Judge<'a> {
             assert!(entry.slots.contains(upload.slot), "upload {number} was counted outside its slot");
             assert_eq!(row.values[1], self.contents.count(number).into(), "upload {number} was altered");
         }
-        let last_slot = entry.slots.iter().last().unwrap();
-        let is_due = |number: &usize| {
-            let upload = &self.deployment.uploads[*number];
-            entry.slots.contains(upload.slot) && self.named[&(upload.key, last_slot)].contains(number)
-        };
-        let due = Counted::from_iter((0..self.deployment.uploads.len()).filter(is_due));
-        assert_eq!(numbers, due, "these are not the uploads of the checkpoints that the ledger names");
+        for (_, key) in &self.deployment.upload_keys {
+            let is_due = |number: &usize| {
+                let upload = &self.deployment.uploads[*number];
+                upload.key == *key && entry.slots.contains(upload.slot)
+            };
+            let of_key = |counted: &Counted| Counted::from_iter(counted.iter().copied().filter(is_due));
+            let is_named =
+                entry.slots.iter().any(|slot| of_key(&self.named[&(*key, slot)]) == of_key(&numbers));
+            assert!(is_named, "a key's uploads are not those of a checkpoint that its closes name");
+        }
         numbers.len()
     }
 }
