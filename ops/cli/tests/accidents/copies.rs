@@ -12,15 +12,15 @@ use crate::{
 };
 
 /// They reach the ledger, the keepers and one another. They and the originals never meet.
-struct Twins {
-    processes: Vec<Process>,
+pub struct Twins {
+    pub processes: Vec<Process>,
     /// From each original's addresses to its twin's.
-    moves: Vec<(String, String)>,
+    pub moves: Vec<(String, String)>,
     _loopback: Loopback,
 }
 
 impl Twins {
-    fn of(stage: &Stage) -> Self {
+    pub fn of(stage: &Stage) -> Self {
         let (originals, loopback) = (stage.all(Role::Aggregator), Loopback::reserve().unwrap());
         let addresses = originals
             .iter()

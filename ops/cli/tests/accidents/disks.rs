@@ -342,7 +342,7 @@ pub fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     fs::write(file, bytes).unwrap();
 }
 
-fn batch_files(node: &Process) -> impl Iterator<Item = PathBuf> {
+pub fn batch_files(node: &Process) -> impl Iterator<Item = PathBuf> {
     fs::read_dir(node.data_folder().join("store/batches")).unwrap().map(|file| file.unwrap().path())
 }
 

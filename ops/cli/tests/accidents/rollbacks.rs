@@ -530,7 +530,7 @@ pub async fn assert_lost(stage: &Stage, hour: u32) {
     }
 }
 
-async fn assert_no_receipt(stage: &Stage, upload: &Upload) {
+pub async fn assert_no_receipt(stage: &Stage, upload: &Upload) {
     let began = Instant::now();
     while began.elapsed() < WATCH_FOR {
         assert_eq!(stage.send(upload).await, None, "a receipt was given");

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use deployment::{Role, read_toml};
+use deployment::{Binaries, Role, read_toml};
 use protocol::{Entry, MAX_ENDORSED_DAYS, Model};
 use rcgen::{CertificateParams, DnType, Issuer, KeyPair, date_time_ymd};
 use tokio::time::sleep;
@@ -17,7 +17,7 @@ use self::Fault::*;
 use super::stage::{Stage, disk_of};
 use crate::{
     running::{persist, wait_until_offered},
-    site::repository,
+    site::{TALLY, repository},
 };
 
 const TWO_AGGREGATORS: [&str; 2] = ["aggregator-0-1", "aggregator-0-2"];
@@ -39,6 +39,7 @@ pub enum Fault {
     AccountServiceDown,
     GroupMajorityDown,
     GroupDisksFull,
+    AnotherBuild,
     GroupCutOffFromLedger,
     LedgerMajorityDown,
     WitnessesDown,
@@ -71,6 +72,7 @@ impl Fault {
             IssuerDown => ("TallyNoIssuer", "the issuer is down", true),
             AccountServiceDown => ("TallyTokensRefused", "the account service gives no verdict", true),
             GroupDisksFull => ("TallyDiskFull", "the disk is full on aggregator-0-1, aggregator-0-2", true),
+            AnotherBuild => ("TallyMixedBuilds", "group 0 runs different builds", false),
             LedgerMajorityDown => ("TallyNoLeader", "no answer from ledger-1, ledger-2", false),
             WitnessesDown => ("TallyTooFewWitnesses", "no answer from witness-1, witness-2", true),
             WitnessesCutOff => ("TallyTimeStopped", "the ledger can publish nothing", false),
@@ -137,6 +139,14 @@ impl Fault {
                 replace(stage, ISSUERS_CONFIG, &toml::to_string(&config).unwrap());
                 stage.node("issuer-1").restart().unwrap();
             }
+            AnotherBuild => {
+                let (mut binaries, other) = (Binaries::beside(TALLY), stage.site.path("another-build"));
+                fs::copy(&binaries.aggregator, &other).unwrap();
+                fs::write(&other, [fs::read(&other).unwrap(), vec![0]].concat()).unwrap();
+                binaries.aggregator = other;
+                // With nowhere to keep its triple's build, the node cannot fetch that and mend itself.
+                start_afresh(stage, binaries, |builds| fs::write(builds, "").unwrap());
+            }
             GroupDisksFull => {
                 TWO_AGGREGATORS.iter().for_each(|name| fill_disk(stage, name));
             }
@@ -181,6 +191,7 @@ impl Fault {
                 fs::write(file, toml::to_string(&config).unwrap()).unwrap();
                 stage.node("issuer-1").restart().unwrap();
             }
+            AnotherBuild => start_afresh(stage, Binaries::beside(TALLY), |_| {}),
             // Nothing is restarted.
             GroupDisksFull => {
                 TWO_AGGREGATORS.iter().for_each(|name| fs::remove_file(filler(stage, name)).unwrap())
@@ -219,6 +230,18 @@ async fn let_the_ledger_renew_endorsements(stage: &Stage, may_renew: bool) {
         ledger.restart().unwrap();
     }
     stage.until_healthy().await;
+}
+
+/// Restarts a node with no data. `prepare` is given the place, now empty, where it keeps the builds that it fetches.
+fn start_afresh(stage: &Stage, binaries: Binaries, prepare: impl FnOnce(PathBuf)) {
+    let node = stage.node(TWO_AGGREGATORS[1]);
+    node.kill();
+    let builds = node.data_folder().with_extension("builds");
+    fs::remove_dir_all(node.data_folder()).unwrap();
+    fs::remove_dir_all(&builds).or_else(|_| fs::remove_file(&builds)).ok();
+    prepare(builds);
+    node.set_binaries(binaries);
+    node.start().unwrap();
 }
 
 /// The relay's own certificate, from the same authority and for the same key, but of last century.
