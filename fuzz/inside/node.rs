@@ -43,7 +43,9 @@ pub fn file_seeds() -> Vec<Vec<u8>> {
         hash,
     });
     let (draft, label) = (encode_draft(&manifest), parts[1].file(shard).label);
-    [Root { manifest, shard, slot, parts: parts.into() }.encode(), draft, label].map(Vec::from).into()
+    [Root { manifest, shard, slot, parts: parts.into(), is_unordered: false }.encode(), draft, label]
+        .map(Vec::from)
+        .into()
 }
 
 /// Each four bytes write a batch: its slot, what becomes of it, and where and how it is damaged. Whatever the stores then

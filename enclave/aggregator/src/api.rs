@@ -19,6 +19,9 @@ pub const LOG: StateId = 0;
 /// The first byte of a checkpoint's **root**. Then comes the [`Sealed`] manifest, and then whatever the host likes.
 /// The root's hash is the `mark` of the closes that it stands for.
 pub const ROOT_VERSION: u8 = 1;
+/// The same, once a slot of its day has been passed over. The fields are alike, but the day's last checkpoint is then the one that
+/// was logged last, and earlier releases would take that of the last slot.
+pub const UNORDERED_ROOT_VERSION: u8 = 2;
 
 /// The host's first message. It is answered with [`Started`].
 #[derive(Serialize, Deserialize)]
@@ -133,6 +136,8 @@ pub enum Request {
     /// Erases the secrets of the counts that no release needs any more, by the enclave's own log. Answered with a map from each
     /// checkpoints' secret to the first day whose releases' counts it can still open. The keyring is worth saving if that changes.
     EraseReleasedCounts,
+    /// Answered with the highest version of a root that it can load.
+    DescribeRoots,
 }
 
 /// What the enclave says while it works on a request.

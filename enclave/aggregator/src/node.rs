@@ -5,7 +5,7 @@ use protocol::{Header, encode};
 
 use crate::{
     Enclave, Host, Request,
-    api::{Refusal, StateId, Uses},
+    api::{Refusal, StateId, UNORDERED_ROOT_VERSION, Uses},
     seal::Purpose,
     state::Records,
 };
@@ -31,6 +31,7 @@ impl Enclave {
                 encode(&self.checkpoint(state, secret, close, host)?)
             }
             Request::EraseReleasedCounts => encode(&self.erase_released_counts()),
+            Request::DescribeRoots => encode(&UNORDERED_ROOT_VERSION),
             _ => return Err(Refusal::because("a node's enclave does not answer that")),
         })
     }

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Enclave, Host,
-    api::{Ask, PartName, ROOT_VERSION, Refusal, Sealed, SealingKeyId, StateId},
+    api::{Ask, PartName, ROOT_VERSION, Refusal, Sealed, SealingKeyId, StateId, UNORDERED_ROOT_VERSION},
     seal::{Purpose, Secret, encode_secret, parse},
     state::{Chunk, JobWindow, State, is_needed},
 };
@@ -67,7 +67,7 @@ impl Enclave {
         let mut state = State::new(self.log.clone());
         state.mark = Some(root.as_deref().map(Hash::of).unwrap_or_default());
         let Some(root) = root else { return Ok(state) };
-        let fields = root.strip_prefix(&[ROOT_VERSION]);
+        let fields = root.strip_prefix(&[ROOT_VERSION]).or(root.strip_prefix(&[UNORDERED_ROOT_VERSION]));
         let Sealed { key, bytes } =
             parse(fields.ok_or(Refusal::because("this build does not know the checkpoint's version"))?)?;
         let secret = self.keyring().sealing_key(key)?;

@@ -60,7 +60,8 @@ struct LoggedKey {
     /// The ids of its entries, in the order logged.
     entries: Vec<Hash>,
     key: Arc<CheckedKey>,
-    closings: BTreeMap<Slot, Closing>,
+    /// Each with the index of the slot's first close.
+    closings: BTreeMap<Slot, (Closing, u64)>,
 }
 
 /// Why an entry has no effect.
@@ -249,7 +250,12 @@ impl Catalog {
 
     /// How `key` closed `slot`, if it has.
     pub fn closing(&self, key: &PublicKey, slot: Slot) -> Option<Closing> {
-        self.keys.get(key)?.closings.get(&slot).copied()
+        self.keys.get(key)?.closings.get(&slot).map(|it| it.0)
+    }
+
+    /// The index of the entry that first closed that slot.
+    pub fn closed_at(&self, key: &PublicKey, slot: Slot) -> Option<u64> {
+        self.keys.get(key)?.closings.get(&slot).map(|it| it.1)
     }
 
     /// Each slot up to `last` that had uploads, latest first, with their number by the log's first `size` entries.
@@ -339,7 +345,7 @@ impl Catalog {
             {
                 self.uploads.entry(slot).or_default().push((index, uploads));
             }
-            let closing = logged.closings.entry(slot).or_insert(close.closing);
+            let (closing, _) = logged.closings.entry(slot).or_insert((close.closing, index));
             if close.closing == Closing::Lost {
                 *closing = Closing::Lost;
             }

@@ -41,7 +41,7 @@ use bytes::Bytes;
 use enclave_host::ShardState;
 use protocol::{GroupId, Hash, PublicKey, ReleaseEntry, Slot};
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Notify, Semaphore, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -68,6 +68,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct Counter {
     agenda: watch::Sender<Arc<Agenda>>,
     turns: Turns,
+    /// A slot has been found to be stuck.
+    replan: Notify,
     /// The charged releases whose numbers the ledger lacked when it was last asked.
     unstored: Mutex<BTreeMap<Hash, ReleaseEntry>>,
     roots: Mutex<BTreeMap<RootName, Arc<Root>>>,
@@ -99,6 +101,7 @@ impl Default for Counter {
         Self {
             agenda: watch::Sender::default(),
             turns: Turns::default(),
+            replan: Notify::new(),
             unstored: Mutex::default(),
             roots: Mutex::default(),
             states: Cache::default(),
@@ -154,9 +157,9 @@ async fn keep_planning(node: &Arc<Node>) {
     loop {
         let (last, current) = (counter.agenda(), configuration.borrow_and_update().clone());
         let (agenda, planned_at) = {
-            let log = log.borrow();
+            let (stuck, log) = (counter.turns.stuck(), log.borrow());
             counter.second_uploads.settle(&log.catalog);
-            (Arc::new(last.next(&log.catalog, &log.segments, &current)), place(&log))
+            (Arc::new(last.next(&log.catalog, &log.segments, &current, &stuck)), place(&log))
         };
         counter.agenda.send_replace(agenda.clone());
         start_tasks(node);
@@ -171,6 +174,7 @@ async fn keep_planning(node: &Arc<Node>) {
             _ = async { log.wait_for(|log| place(log) != planned_at).await.is_ok() } => {}
             _ = configuration.changed() => {}
             _ = is_copy.changed() => {}
+            () = counter.replan.notified() => {}
         }
     }
 }

@@ -127,8 +127,8 @@ impl State {
         }
     }
 
-    /// Fails unless this is the checkpoint that the key's last frozen close in the range names, and that builds on the earlier
-    /// ones. Any other state may lack uploads that were acknowledged. This guards against accidents: privacy does not need it.
+    /// Fails unless this is a checkpoint that one of the key's frozen closes in the range names, and that builds on all the
+    /// others. Any other state may lack uploads that were acknowledged. This guards against accidents: privacy does not need it.
     pub fn require_named_for(&self, id: PartialId) -> Result<(), Refusal> {
         let (catalog, mut is_named, mut is_whole) = (self.log.catalog(), false, true);
         for slot in catalog.key(&id.key).into_iter().flat_map(|(key, _)| key.slots.within(id.slots).iter()) {
@@ -136,7 +136,7 @@ impl State {
             // The catalog of the enclave that asks may be ahead of ours.
             is_whole &= closing.is_some();
             if let Some(Closing::Frozen { mark, uploads }) = closing {
-                is_named = self.mark == Some(mark);
+                is_named |= self.mark == Some(mark);
                 is_whole &= uploads == 0 || self.closed.contains(&(slot, id.key));
             }
         }

@@ -127,6 +127,28 @@ fn a_partial_comes_only_from_the_checkpoint_that_the_last_close_names() {
 }
 
 #[test]
+fn a_slot_that_is_counted_last_is_in_its_own_release_and_in_a_longer_one() {
+    for cohorts in [DENSE, SPARSE] {
+        let (mut world, node, job) = collecting(job(cohorts));
+        let mut stored = Vec::<Stored>::new();
+        for number in [0, 2, 3, 1] {
+            stored.last().map_or_else(|| node.begin(1), |last| node.load(1, last).unwrap());
+            node.count(1, &node.sections(&uploads(&world, number)[number as usize..])).unwrap();
+            stored.push(node.checkpoint(1, &[number]).unwrap());
+            node.log_close(&mut world, number, &stored[stored.len() - 1], 10 - u64::from(number));
+        }
+        let draft = |from: &Stored, slots| {
+            node.load(2, from).and_then(|()| node.draft((2, from), (&job, slots), node.secret()))
+        };
+        assert!(draft(&stored[2], job.slots).is_err(), "the last slot's checkpoint lacks the second slot");
+        for (from, slots, total) in [(2, hour(3), 7), (3, hour(1), 9), (3, job.slots, 34)] {
+            node.publish(&mut world, draft(&stored[from], slots).unwrap());
+            assert_eq!(world.released(&job, slots), Some([(1, [total, total])].into()));
+        }
+    }
+}
+
+#[test]
 fn no_partial_comes_from_a_checkpoint_that_skipped_a_slot_or_from_a_log_that_lacks_a_close() {
     let (mut world, node, job) = collecting(job(DENSE));
     let (taker, key) = (start(&world, GroupId(0)).0, world.catalog.key(&node.key).unwrap().0.clone());
@@ -263,7 +285,7 @@ fn a_node_that_has_restarted_opens_nothing_until_its_time_is_fresh() {
 #[test]
 fn a_checkpoint_of_a_newer_version_is_not_taken_for_damage() {
     let (_, node, _) = collecting(job(DENSE));
-    let root = encode(&(2u8, node.checkpoint(LOG, &[]).unwrap().manifest));
+    let root = encode(&(3u8, node.checkpoint(LOG, &[]).unwrap().manifest));
     assert!(
         matches!(node.ask::<()>(Request::Load(1, Some(root.into()))), Err(Refusal::Other(why)) if why.contains("version"))
     );

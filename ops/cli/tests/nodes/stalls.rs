@@ -132,10 +132,17 @@ pub async fn assert_it_comes_unaided(stage: &Stage, hour: u32, command: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it waits for an operator")]
-async fn known_issue_jn15_a_slot_that_cannot_be_counted_holds_up_no_later_hour_of_its_day() {
+async fn jn15_a_slot_that_cannot_be_counted_holds_up_no_later_hour_of_its_day() {
     let stage = Stage::on_nodes().await;
     save_nonsense(&stage, stage.save_some().await[0].header).await;
-    stage.go_to(4).await;
-    assert_it_comes_unaided(&stage, 2, "tally group give-up").await;
+    stage.go_to(3).await;
+    stage.save_some().await;
+    stage.go_to(5).await;
+    stage.assert_whole(2).await;
+    stage.assert_whole(3).await;
+    assert!(stage.api.raw_release(stage.hourly, hours(1, 1)).await.is_err());
+    eventually("giving up", async || stage.tally(&format!("group give-up 0 {}", slot(1).0))).await;
+    stage.save_some().await;
+    stage.go_to(7).await;
+    stage.assert_whole(5).await;
 }

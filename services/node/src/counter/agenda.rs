@@ -38,7 +38,7 @@ pub(super) enum Task {
     Check(Check),
 }
 
-/// A shard's first finished slot that is not closed.
+/// A shard's first finished slot of a day that is not closed, or the next after one that is passed over.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub(super) struct Count {
     pub shard: GroupId,
@@ -47,6 +47,9 @@ pub(super) struct Count {
     pub keys: Vec<PublicKey>,
     /// The day's latest checkpoint.
     pub previous: Option<RootName>,
+    /// Whether an earlier slot of that day is still open. Other counts keep the ids that earlier releases give them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub passes_over: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -120,7 +123,14 @@ impl Default for Agenda {
 
 impl Agenda {
     /// The agenda of a log that has grown since this one. This one only saves it from looking at what is settled.
-    pub fn next(&self, catalog: &Catalog, segments: &Segments, configuration: &Configuration) -> Self {
+    /// Later slots do not wait for those that are `stuck`, which changes nothing about what is kept.
+    pub fn next(
+        &self,
+        catalog: &Catalog,
+        segments: &Segments,
+        configuration: &Configuration,
+        stuck: &[(PublicKey, Slot)],
+    ) -> Self {
         let finished_below = segments.finished_below();
         let mut next = Self {
             read: catalog.position().size(),
@@ -137,7 +147,7 @@ impl Agenda {
         // Each build counts its own keys, with its own checkpoints. No day needs another's, so none waits for another.
         for ((shard, ..), keys) in shards {
             next.keep_checkpoints_of(catalog, &keys);
-            let task = next.plan_closes(catalog, segments, shard, &keys);
+            let task = next.plan_closes(catalog, segments, shard, &keys, stuck);
             next.tasks.extend(task.into_iter().filter(|_| configuration.document.is_shard(shard)));
         }
         // Digests outlast their key, which is settled by then.
@@ -199,6 +209,7 @@ impl Agenda {
         segments: &Segments,
         shard: GroupId,
         keys: &[&CheckedKey],
+        stuck: &[(PublicKey, Slot)],
     ) -> Vec<Task> {
         let (mut before_offers, mut to_count) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let mut lost = Vec::new();
@@ -214,8 +225,8 @@ impl Agenda {
             let is_lost = |slot: &Slot| segments.has_lost(*slot) && *slot >= *offered_from;
             lost.extend(open_slots(catalog, key).filter(is_lost).map(|slot| (key.public, slot)));
         }
-        let first = to_count.pop_first();
-        if let Some((slot, _)) = first {
+        let first = to_count.keys().next().copied();
+        if let Some(slot) = first {
             self.uncounted.insert(shard, slot.min(self.counted_below(shard)));
         }
         if !before_offers.is_empty() {
@@ -225,11 +236,18 @@ impl Agenda {
         if !lost.is_empty() {
             return vec![Task::Close(shard, closes(lost, Closing::Lost))];
         }
-        let Some((slot, open_keys)) = first else { return Vec::new() };
-        let roots = roots_of(catalog, keys, slot.day());
-        let count = Task::Count(Count { shard, slot, keys: open_keys, previous: roots.first().copied() });
+        let Some(first) = first else { return Vec::new() };
+        let roots = roots_of(catalog, keys, first.day());
+        let (previous, mut counts) = (roots.first().copied(), Vec::new());
+        for (slot, keys) in to_count {
+            let is_stuck = keys.iter().any(|key| stuck.contains(&(*key, slot)));
+            counts.push(Task::Count(Count { shard, slot, keys, previous, passes_over: slot > first }));
+            if !is_stuck {
+                break;
+            }
+        }
         let check = Some(Check { roots, needs: Needs::OF_A_COUNT }).filter(|check| !check.roots.is_empty());
-        [count].into_iter().chain(check.map(Task::Check)).collect()
+        counts.into_iter().chain(check.map(Task::Check)).collect()
     }
 
     fn plan_releases(
@@ -268,9 +286,10 @@ impl Agenda {
     }
 }
 
-/// The checkpoint from which the partial of `key` for `slots` must come: that of its last frozen close among them.
+/// The checkpoint from which the partial of `key` for `slots` must come: that of the frozen close among them that was logged last.
 pub(super) fn root_for(catalog: &Catalog, key: &CheckedKey, slots: Slots) -> Option<RootName> {
-    key.slots.within(slots).iter().filter_map(|slot| root_at(catalog, key, slot)).last()
+    let at = |slot| Some((catalog.closed_at(&key.public, slot), root_at(catalog, key, slot)?));
+    key.slots.within(slots).iter().filter_map(at).max().map(|(_, root)| root)
 }
 
 /// The checkpoint that the close of `slot` names.
@@ -293,8 +312,11 @@ pub(super) fn closes(slots: impl IntoIterator<Item = (PublicKey, Slot)>, closing
 
 /// The checkpoints that `keys` name on `day`, latest first.
 fn roots_of(catalog: &Catalog, keys: &[&CheckedKey], day: Day) -> Vec<RootName> {
-    let at = |slot| keys.iter().find_map(|key| root_at(catalog, key, slot));
-    let mut roots = Vec::from_iter(day.slots().iter().filter_map(at));
+    let at = |slot| {
+        keys.iter().find_map(|key| Some((catalog.closed_at(&key.public, slot), root_at(catalog, key, slot)?)))
+    };
+    let logged = BTreeSet::from_iter(day.slots().iter().filter_map(at));
+    let mut roots = Vec::from_iter(logged.into_iter().map(|(_, root)| root));
     roots.dedup();
     roots.reverse();
     roots

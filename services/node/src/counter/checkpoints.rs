@@ -32,6 +32,7 @@ pub(super) struct NewCheckpoint<'a> {
     pub shard: GroupId,
     pub slot: Slot,
     secret: SealingKeyId,
+    pub is_unordered: bool,
     /// Those that are on a quorum, by the enclave's names.
     chunks: BTreeMap<Hash, Part>,
 }
@@ -80,7 +81,7 @@ impl<'a> NewCheckpoint<'a> {
     ) -> Self {
         let parts = previous.iter().flat_map(|root| &root.parts);
         let chunks = parts.filter_map(|part| Some((part.kind.chunk()?, *part))).collect();
-        Self { turn, shard, slot, secret, chunks }
+        Self { turn, shard, slot, secret, chunks, is_unordered: previous.is_some_and(|it| it.is_unordered) }
     }
 
     /// Stores the chunks that `state` has filled so far, so that a large slot need not fit in the enclave's memory.
@@ -110,7 +111,7 @@ impl<'a> NewCheckpoint<'a> {
         let pieces = packed.chunks(PIECE_BYTES).map(|piece| (Kind::Mutable, packed.slice_ref(piece)));
         let files = pieces.chain(pages).collect();
         parts.extend(self.store(files).await);
-        let root = Root { manifest, shard, slot, parts };
+        let root = Root { manifest, shard, slot, parts, is_unordered: self.is_unordered };
         Ok(self.turn.put(shard, Label::Root { shard, day: slot.day() }, root.encode()).await)
     }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
-use aggregator::api::SealingKeyId;
+use aggregator::{Request, api::SealingKeyId};
 use enclave_host::ShardState;
 use protocol::{Close, Closing, GroupId, Hash, PublicKey, Slot};
 use segment::{Contents, Digest, Section};
@@ -51,7 +51,7 @@ struct Tally<'a> {
 
 /// Reads the slot's chains in the ledger's order, stores the checkpoint, and logs the closes.
 pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
-    let (node, &Count { shard, slot, ref keys, previous }) = (&turn.node, count);
+    let (node, &Count { shard, slot, ref keys, previous, passes_over }) = (&turn.node, count);
     // No node runs a build that phones refuse, and its slots must close all the same. The chains still have to show that they are empty.
     let build = match build_of(node, &keys[0]).await {
         Err(_) if !keys.iter().any(|key| is_in_use(node, key)) => None,
@@ -110,6 +110,12 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
         }
     }
 
+    // Even with no uploads, its close must name a root that earlier releases refuse to build on.
+    if passes_over && tally.is_none() {
+        let key = keys.iter().find(|key| matches!(secrets[*key], Ok(Found::Held)));
+        let (build, key) = build.as_ref().zip(key).ok_or("no node gives its keys")?;
+        tally = Some(Tally::begin(turn, build, count, key).await?);
+    }
     let (mark, first_uses, distinct) = match tally {
         Some(tally) => tally.finish(keys).await?,
         None => (repeated_mark(turn, previous, &keys[0]).await?, BTreeMap::new(), 0),
@@ -154,6 +160,10 @@ impl<'a> Tally<'a> {
         count: &Count,
         key: &PublicKey,
     ) -> Result<Self, Setback> {
+        if count.passes_over {
+            let too_old = "an earlier slot of its day is open, and its build cannot pass over one";
+            build.enclave.call::<u8>(Request::DescribeRoots).await.or(Err(too_old))?;
+        }
         let secret = SealingKeyId::of_checkpoints(key, count.slot.day());
         let root = match count.previous {
             Some(name) => Some(checkpoints::root(turn.stores(), name).await?.ok_or(GONE)?),
@@ -167,10 +177,12 @@ impl<'a> Tally<'a> {
             }
             None => ShardState::empty(&build.enclave).await?,
         };
+        let mut checkpoint = NewCheckpoint::new(turn, count.shard, count.slot, secret, root.as_deref());
+        checkpoint.is_unordered |= count.passes_over;
         Ok(Self {
             turn,
             state,
-            checkpoint: NewCheckpoint::new(turn, count.shard, count.slot, secret, root.as_deref()),
+            checkpoint,
             waiting: Vec::new(),
             waiting_bytes: 0,
             unspilled_bytes: 0,

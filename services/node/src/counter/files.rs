@@ -1,6 +1,6 @@
 //! What counters keep in the stores, and under which labels. No I/O. `docs/counting.md` gives the formats.
 
-use aggregator::api::{PartName, ROOT_VERSION, Sealed};
+use aggregator::api::{PartName, ROOT_VERSION, Sealed, UNORDERED_ROOT_VERSION};
 use bytes::Bytes;
 use protocol::{Day, GroupId, Hash, ReleaseEntry, Slot, Slots, decode, encode};
 use segment::Digest;
@@ -54,6 +54,9 @@ pub(super) struct Root {
     pub slot: Slot,
     /// Those of each kind are in order.
     pub parts: Vec<Part>,
+    /// Whether a slot of its day has been passed over. Its version says so.
+    #[serde(skip)]
+    pub is_unordered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,11 +134,14 @@ impl Part {
 
 impl Root {
     pub fn encode(&self) -> Bytes {
-        encode(&(ROOT_VERSION, self)).into()
+        encode(&(if self.is_unordered { UNORDERED_ROOT_VERSION } else { ROOT_VERSION }, self)).into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
-        decode_version(ROOT_VERSION, bytes)
+        match bytes.starts_with(&[ROOT_VERSION]) {
+            true => decode_version(ROOT_VERSION, bytes),
+            false => Ok(Self { is_unordered: true, ..decode_version(UNORDERED_ROOT_VERSION, bytes)? }),
+        }
     }
 
     /// The only page that can hold `digest`.

@@ -17,7 +17,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, Slot, decode};
 use tokio::{
     task::JoinHandle,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout_at},
 };
 use transport::Method;
 
@@ -60,6 +60,10 @@ pub(super) struct Turn {
     has_warned: AtomicBool,
     /// The enclave that is counting its sections, or that ended while it was.
     counting_in: Mutex<Option<Enclave>>,
+    /// When its last pause ends.
+    next_try: Mutex<Instant>,
+    /// Whether its slot has been uncountable for a silence, with no other node at work on it.
+    is_stuck: AtomicBool,
 }
 
 enum Progress {
@@ -72,7 +76,7 @@ impl Turns {
     /// Starts those of `tasks` that are new, and stops all others.
     pub fn set(&self, node: &Arc<Node>, tasks: impl Iterator<Item = Task>) {
         let (tasks, mut running) = (BTreeMap::from_iter(tasks.map(|it| (it.id(), it))), lock(&self.0));
-        running.retain(|id, _| tasks.contains_key(id));
+        let ended = Vec::from_iter(running.extract_if(.., |id, _| !tasks.contains_key(id)));
         for (id, task) in tasks {
             running.entry(id).or_insert_with(|| {
                 let turn = Arc::new(Turn {
@@ -81,7 +85,10 @@ impl Turns {
                     progress: Progress::Waiting.into(),
                     has_warned: false.into(),
                     counting_in: Mutex::default(),
+                    next_try: Instant::now().into(),
+                    is_stuck: false.into(),
                 });
+                ended.iter().for_each(|(_, earlier)| turn.go_on_from(&earlier.turn));
                 Running { handle: tokio::spawn(turn.clone().take()), turn }
             });
         }
@@ -104,6 +111,15 @@ impl Turns {
             }
         }
         all
+    }
+
+    /// Each key and slot that later ones are not to wait for.
+    pub fn stuck(&self) -> Vec<(PublicKey, Slot)> {
+        let of = |Running { turn, .. }: &Running| match &turn.task {
+            Task::Count(count) if turn.is_stuck.load(Relaxed) => Some((count.keys[0], count.slot)),
+            _ => None,
+        };
+        lock(&self.0).values().filter_map(of).collect()
     }
 
     /// Whether an enclave has ended in the middle of a count that has not been tried again since.
@@ -181,8 +197,41 @@ impl Turn {
             false => tracing::debug!("{}", self.complaint(&why)),
         }
         *lock(&self.progress) = Progress::Failing { since: Instant::now() - failing_for, why };
-        sleep(pause).await;
+        *lock(&self.next_try) = Instant::now() + pause;
+        self.pause().await;
+    }
+
+    async fn pause(&self) {
+        let next_try = *lock(&self.next_try);
+        loop {
+            let is_uncountable = matches!(&*lock(&self.progress), Progress::Failing { why, .. } if why.is::<count::Uncountable>());
+            if is_uncountable
+                && !self.is_stuck.load(Relaxed)
+                && self.failing_for() >= self.node.silence()
+                && !self.is_anyone_at_work().await
+            {
+                self.is_stuck.store(true, Relaxed);
+                self.node.counter.replan.notify_one();
+            }
+            if timeout_at(next_try, sleep(LONGEST_PAUSE)).await.is_err() {
+                break;
+            }
+        }
         lock(&self.counting_in).take();
+    }
+
+    /// A stuck count is a new task after each later slot's close, and must not end an enclave each time.
+    fn go_on_from(&self, earlier: &Self) {
+        if let (Task::Count(ours), Task::Count(theirs)) = (&self.task, &earlier.task)
+            && (ours.slot, &ours.keys) == (theirs.slot, &theirs.keys)
+            && earlier.is_stuck.load(Relaxed)
+        {
+            std::mem::swap(&mut *lock(&self.progress), &mut *lock(&earlier.progress));
+            *lock(&self.counting_in) = lock(&earlier.counting_in).take();
+            *lock(&self.next_try) = *lock(&earlier.next_try);
+            self.has_warned.store(true, Relaxed);
+            self.is_stuck.store(true, Relaxed);
+        }
     }
 
     /// Notes that `enclave` has this task's sections until `counting` ends, so that they can be blamed if it ends first.
@@ -204,8 +253,12 @@ impl Turn {
     }
 
     async fn take(self: Arc<Self>) {
-        self.wait_for_turn().await;
-        self.recover();
+        if self.is_stuck.load(Relaxed) {
+            self.pause().await;
+        } else {
+            self.wait_for_turn().await;
+            self.recover();
+        }
         loop {
             let began = Instant::now();
             match self.attempt().await {

@@ -4,7 +4,7 @@ use segment::NodeId;
 
 use super::world::*;
 use crate::counter::{
-    agenda::{Check, Needs, Task, root_for},
+    agenda::{Check, Count, Needs, Task, root_for},
     ranks::nodes_for,
 };
 
@@ -98,6 +98,32 @@ fn a_release_is_drafted_until_it_is_charged_from_the_last_close_in_its_range() {
     assert_eq!(root_for(&world.catalog, world.catalog.key(&key(1)).unwrap().0, hours(0, 3)), Some(root(8)));
     world.charge(hours(0, 3), 1);
     assert_eq!(world.agenda().tasks, []);
+}
+
+#[test]
+fn a_slot_that_was_passed_over_is_counted_last_and_its_checkpoint_serves_from_then_on() {
+    let (mut world, passing) = (World::new(&[3]), |task| match task {
+        Task::Count(count) => Task::Count(Count { passes_over: true, ..count }),
+        other => other,
+    });
+    world.pass(3);
+    world.close(1, hours(0, 1), frozen(7));
+    world.stuck = vec![(key(1), hour(1))];
+    assert_eq!(world.tasks(), [count(1, &[1], Some(7)), passing(count(2, &[1], Some(7)))]);
+    // Or a count that began before the slot was given up would run on, and never log its close.
+    assert_ne!(passing(count(2, &[1], Some(7))).id(), count(2, &[1], Some(7)).id());
+    world.close(1, hours(2, 3), frozen(9));
+    assert_eq!(world.tasks(), [count(1, &[1], Some(9))]);
+    assert_eq!(world.agenda().all_counted_below(), hour(1));
+
+    world.close(1, hours(1, 2), frozen(8));
+    assert_eq!(root_for(&world.catalog, world.catalog.key(&key(1)).unwrap().0, hours(0, 3)), Some(root(8)));
+    world.pass(4);
+    assert_eq!(world.tasks()[0], count(3, &[1], Some(8)));
+    world.close(1, hours(3, 24), frozen(6));
+    // By now its digests are gone, so only the release keeps it.
+    world.pass(24 * 9);
+    assert_eq!(world.agenda().checkpoints.get(&root(8)), Some(&Needs::OF_A_RELEASE));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::counter::files::*;
 
 pub fn root_with(parts: Vec<Part>) -> Root {
     let manifest = Sealed { key: SealingKeyId { day: Day(2), random: [3; 16] }, bytes: "m".into() };
-    Root { manifest, shard: GroupId(4), slot: Slot(5), parts }
+    Root { manifest, shard: GroupId(4), slot: Slot(5), parts, is_unordered: false }
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn version_1_keeps_its_bytes_and_a_newer_one_is_refused_as_such() {
     ];
     let expected = ["000402", "01040500", &format!("02{hashed}0506{hashed}"), "0306"];
     assert_eq!(labels.map(|label| hex::encode(label.with_hash(hash).label)), expected);
-    assert_eq!(Root::decode(&[2]).err(), Some(Unreadable::Newer(2)));
+    assert_eq!(Root::decode(&[3]).err(), Some(Unreadable::Newer(3)));
     assert_eq!(decode_draft(&[2]).err(), Some(Unreadable::Newer(2)));
 }
 

@@ -26,6 +26,7 @@ pub struct World {
     pub configuration: Configuration,
     /// By the length of their releases.
     pub jobs: BTreeMap<u32, Hash>,
+    pub stuck: Vec<(PublicKey, Slot)>,
     builds: Vec<Hash>,
     chip: Chip,
     last: Arc<Agenda>,
@@ -43,9 +44,9 @@ impl World {
             chip_endorsers: endorsing::policy_of(&[1, 2, 3].map(|it| endorsing::Signer::new(&[it; 32]))),
             ledger: Policy { log: Signer::log("log", &[0; 32]).vkey(), witnesses, quorum: 1 },
         };
-        let (segments, configuration, jobs, builds, last) = Default::default();
+        let (segments, configuration, jobs, stuck, builds, last) = Default::default();
         let (catalog, chip) = (Catalog::new(trust.into()), vendor.make_chip());
-        let mut world = Self { catalog, segments, configuration, jobs, builds, chip, last };
+        let mut world = Self { catalog, segments, configuration, jobs, stuck, builds, chip, last };
         world.configuration.document.groups.insert(SHARD, Group::default());
         world.log(Entry::Chip(world.chip.certificate().clone()));
         let build = |measurement| Build { measurement, commit: "first".into(), compilers: Vec::new() };
@@ -108,7 +109,7 @@ impl World {
 
     /// A node that has run all along and one that has just started must agree on it.
     pub fn agenda(&mut self) -> Arc<Agenda> {
-        let next = |last: &Agenda| last.next(&self.catalog, &self.segments, &self.configuration);
+        let next = |last: &Agenda| last.next(&self.catalog, &self.segments, &self.configuration, &self.stuck);
         let (running, started) = (next(&self.last), next(&Agenda::default()));
         assert_eq!(running, started);
         self.last = running.into();
@@ -153,7 +154,13 @@ pub fn root(mark: u8) -> RootName {
 
 pub fn count(slot: u32, keys: &[u8], previous: Option<u8>) -> Task {
     let keys = keys.iter().copied().map(key).collect();
-    Task::Count(Count { shard: SHARD, slot: hour(slot), keys, previous: previous.map(root) })
+    Task::Count(Count {
+        shard: SHARD,
+        slot: hour(slot),
+        keys,
+        previous: previous.map(root),
+        passes_over: false,
+    })
 }
 
 fn job(length: u32) -> Job {
