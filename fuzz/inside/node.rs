@@ -6,15 +6,11 @@ use std::collections::BTreeMap;
 
 use aggregator::api::{Sealed, SealingKeyId};
 use bytes::Bytes;
-use futures_util::FutureExt;
 use protocol::{Day, GroupId, Hash, Header, PublicKey, Slot};
-use segment::{Ballot, Batch, BatchName, Digest, ProcessId, Section, SegmentId};
+use segment::{Ballot, Batch, Digest, Outline, Outlines, ProcessId, Reading, Section, SegmentId};
 use store::FileName;
 
-use super::{
-    chain::{Chain, Link},
-    files::{Kind, Label, Part, Root, decode_draft, encode_draft, page_holds, pages},
-};
+use super::files::{Kind, Label, Part, Root, decode_draft, encode_draft, page_holds, pages};
 
 const SEGMENT: SegmentId = SegmentId { first_slot: Slot(0), nonce: [1; 16] };
 const SLOTS: u8 = 4;
@@ -53,9 +49,10 @@ pub fn file_seeds() -> Vec<Vec<u8>> {
 pub fn chains(input: &[u8]) -> bool {
     let mut ballot = Ballot::first(ProcessId(1));
     let (mut sealed, mut stored, mut is_whole) = (vec![Batch::first(SEGMENT, ballot)], BTreeMap::new(), true);
+    let mut outlines = Outlines::default();
     for step @ &[slot, fate, place, bits] in input.as_chunks().0 {
-        let header =
-            Header { offer: Hash::default(), key: PublicKey([1; 32]), slot: Slot((slot % SLOTS).into()) };
+        let key = PublicKey([slot / SLOTS % 2; 32]);
+        let header = Header { offer: Hash::default(), key, slot: Slot((slot % SLOTS).into()) };
         let section = Section { header, digests: vec![Digest::of(step)], sealed: step.to_vec().into() };
         let batch = Batch::new(SEGMENT, ballot, sealed.last().map(Batch::tip), vec![section]).unwrap();
         let (mut bytes, place) = (batch.bytes().to_vec(), usize::from(place) % batch.bytes().len());
@@ -66,23 +63,30 @@ pub fn chains(input: &[u8]) -> bool {
             _ => {}
         }
         is_whole &= !b"fct".contains(&fate);
-        stored.entry(batch.name()).or_insert(Bytes::from(bytes));
+        if !stored.contains_key(&batch.name()) {
+            // The damage comes before or after the store has seen it.
+            outlines.extend(Outline::of(batch.name(), if bits % 2 == 0 { &bytes } else { batch.bytes() }));
+            stored.insert(batch.name(), Bytes::from(bytes));
+        }
         // One of an outbid writer, or a twin that takes the next one's name.
         sealed.extend((!b"ot".contains(&fate)).then_some(batch));
     }
-    let get = |name: BatchName| Batch::decode(stored.get(&name)?.clone()).ok().filter(|it| it.name() == name);
-    let read = |slot: &Slot| {
-        let (mut chain, mut read) = (Chain::new(SEGMENT, sealed[sealed.len() - 1].tip(), *slot), Vec::new());
-        loop {
-            let mut next = Box::pin(chain.next(|name, _| std::future::ready(Ok(get(name)))));
-            match std::iter::repeat_with(|| next.as_mut().now_or_never()).flatten().next().unwrap() {
-                Ok(Link::Batch(batch)) => read.insert(0, *batch),
-                Ok(Link::End) => break,
-                Ok(Link::Missing) | Err(_) => return false,
-            }
+    let step = |reading: &Reading| {
+        let Some(bytes) = stored.get(&reading.next_batch()) else { return Ok(None) };
+        let read = |range| bytes.get(range).map(|it| bytes.slice_ref(it));
+        let by_outline = outlines.next_of(reading).and_then(|it| it.excerpt(reading, read));
+        by_outline.map_or_else(|| reading.excerpt_of(bytes.clone()), |it| Ok(Some(it)))
+    };
+    let read = |&slot: &Slot| {
+        let (from, key, mut read) = (sealed[sealed.len() - 1].tip(), PublicKey([0; 32]), Vec::new());
+        let mut reading = Reading { segment: SEGMENT, from, slot, keys: vec![key] };
+        while !reading.is_over() {
+            let Ok(Some(excerpt)) = reading.gather(step) else { return false };
+            read.extend(excerpt.sections);
+            reading.from = excerpt.rest;
         }
-        let is_of_slot = |batch: &&Batch| batch.sections().iter().any(|it| it.header.slot == *slot);
-        assert!(read.iter().filter(is_of_slot).eq(sealed.iter().filter(is_of_slot)));
+        let all = sealed.iter().rev().flat_map(Batch::sections);
+        assert!(read.iter().eq(all.filter(|it| (it.header.key, it.header.slot) == (key, slot))));
         true
     };
     let ended = (0..SLOTS.into()).map(Slot).filter(read).count();

@@ -26,7 +26,7 @@ pub struct Batch {
 }
 
 /// Some uploads of one offer, key and slot, which have passed every check at their opening.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Section {
     /// What those uploads had in the clear.
     pub header: protocol::Header,
@@ -53,17 +53,17 @@ pub enum BatchError {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Header {
-    segment: SegmentId,
+pub(crate) struct Header {
+    pub segment: SegmentId,
     ballot: Ballot,
-    previous: Option<Vote>,
-    sections: Vec<SectionHeader>,
+    pub previous: Option<Vote>,
+    pub sections: Vec<SectionHeader>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct SectionHeader {
-    header: protocol::Header,
-    length: usize,
+pub(crate) struct SectionHeader {
+    pub header: protocol::Header,
+    pub length: usize,
     hash: Hash,
     digests: Vec<Digest>,
 }
@@ -97,22 +97,11 @@ impl Batch {
 
     /// Checks that `bytes` agree with themselves. To trust them, use [`decode_last`](Self::decode_last).
     pub fn decode(bytes: Bytes) -> Result<Self, BatchError> {
-        let fields = match bytes.split_first() {
-            Some((&VERSION, fields)) => fields,
-            Some((&version, _)) if version > VERSION => return Err(BatchError::Newer(version)),
-            _ => return Err(BatchError::Malformed),
-        };
-        let (header, mut rest) =
-            postcard::take_from_bytes::<Header>(fields).or(Err(BatchError::Malformed))?;
-        let tip = header.tip(&bytes, fields.len() - rest.len())?;
+        let (header, tip, mut rest) = Header::decode(&bytes)?;
         let mut sections = Vec::new();
-        for SectionHeader { header, length, hash, digests } in header.sections {
-            let sealed = rest.split_off(..length).filter(|it| Hash::of(it) == hash);
-            sections.push(Section {
-                header,
-                digests,
-                sealed: bytes.slice_ref(sealed.ok_or(BatchError::Malformed)?),
-            });
+        for described in header.sections {
+            let sealed = rest.split_off(..described.length).map(|it| bytes.slice_ref(it));
+            sections.push(sealed.and_then(|it| described.with(it)).ok_or(BatchError::Malformed)?);
         }
         if !rest.is_empty() {
             return Err(BatchError::Malformed);
@@ -152,7 +141,30 @@ impl Batch {
     }
 }
 
+impl SectionHeader {
+    /// The section, if these are its bytes.
+    pub fn with(self, sealed: Bytes) -> Option<Section> {
+        (Hash::of(&sealed) == self.hash).then_some(Section {
+            header: self.header,
+            digests: self.digests,
+            sealed,
+        })
+    }
+}
+
 impl Header {
+    /// The header with which `bytes` begin, its batch's tip, and the bytes after it.
+    pub fn decode(bytes: &[u8]) -> Result<(Self, Vote, &[u8]), BatchError> {
+        let fields = match bytes.split_first() {
+            Some((&VERSION, fields)) => fields,
+            Some((&version, _)) if version > VERSION => return Err(BatchError::Newer(version)),
+            _ => return Err(BatchError::Malformed),
+        };
+        let (header, rest) = postcard::take_from_bytes::<Self>(fields).or(Err(BatchError::Malformed))?;
+        let tip = header.tip(bytes, fields.len() - rest.len())?;
+        Ok((header, tip, rest))
+    }
+
     /// Checks what holds for every batch. This header takes `length` of the batch's `bytes`, after the version.
     fn tip(&self, bytes: &[u8], length: usize) -> Result<Vote, BatchError> {
         let slots = self.sections.iter().map(|section| section.header.slot);

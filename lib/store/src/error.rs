@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
+use segment::BatchError;
 use transport::{Problem, StatusCode};
 
 /// A store's refusal. None of them harms what is already stored.
@@ -20,6 +21,8 @@ pub enum Error {
     WrongHash,
     #[error("the store's copy is damaged: fetch it from another store, and put it here again")]
     Damaged,
+    #[error(transparent)]
+    Unusable(#[from] BatchError),
     #[error("the store's disk failed: {0}")]
     Failed(String),
 }
@@ -58,6 +61,7 @@ impl From<Error> for Problem {
             Error::Conflict => (StatusCode::CONFLICT, "conflict"),
             Error::WrongHash => (StatusCode::BAD_REQUEST, "wrong_hash"),
             Error::Damaged => (StatusCode::SERVICE_UNAVAILABLE, "damaged"),
+            Error::Unusable(_) => (StatusCode::CONFLICT, "unusable"),
             Error::Failed(_) => (StatusCode::SERVICE_UNAVAILABLE, "disk_failed"),
         };
         Self::new(status, code, error)

@@ -28,7 +28,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use platform::DataFolder;
 use protocol::Hash;
-use segment::{Ballot, BatchName, Listing, MAX_BATCH_BYTES, Purpose, SegmentId};
+use segment::{Ballot, BatchName, Excerpt, Listing, MAX_BATCH_BYTES, Purpose, Reading, SegmentId};
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use crate::{blobs::Blobs, files::Folder, log::Log, queue::Queue};
@@ -110,6 +110,11 @@ impl Store {
     /// A batch, if it is here.
     pub async fn get_batch(&self, name: BatchName) -> Result<Option<Bytes>, Error> {
         self.with_log(name.segment, move |log| log.get(name)).await
+    }
+
+    /// The next sections of `reading`, each checked against the chain, if the batch that it needs next is here.
+    pub async fn get_excerpt(&self, reading: Reading) -> Result<Option<Excerpt>, Error> {
+        self.with_log(reading.segment, move |log| log.excerpt(&reading)).await
     }
 
     /// Which of a segment's batches are here.

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
-use segment::{Ballot, BatchName, Listing, SegmentId};
+use segment::{Ballot, BatchName, Excerpt, Listing, Outline, Outlines, Reading, SegmentId};
 
 use crate::{
     Error,
@@ -44,6 +44,7 @@ struct Index {
     is_loaded: bool,
     /// Only of durable records.
     places: BTreeMap<(Ballot, u64), Place>,
+    outlines: Outlines,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -96,7 +97,10 @@ impl Log {
             }
         })?;
         *held = Some(tail);
-        lock(&self.index).places.extend(batches.iter().map(|(name, _)| key(name)).zip(places));
+        let outlines = Vec::from_iter(batches.iter().filter_map(|(name, bytes)| Outline::of(*name, bytes)));
+        let mut index = lock(&self.index);
+        index.places.extend(batches.iter().map(|(name, _)| key(name)).zip(places));
+        index.outlines.extend(outlines);
         Ok(())
     }
 
@@ -119,6 +123,29 @@ impl Log {
         }
     }
 
+    pub fn excerpt(&self, reading: &Reading) -> Result<Option<Excerpt>, Error> {
+        let mut files = BTreeMap::new();
+        reading.gather(|reading| {
+            let (outline, place) = {
+                let index = self.loaded_index()?;
+                (index.outlines.next_of(reading), index.places.get(&key(&reading.next_batch())).copied())
+            };
+            let read = |range| {
+                let Place { file, offset } = place?;
+                let file =
+                    files.entry(file).or_insert_with(|| File::open(self.folder.path_of(self.stem(file))));
+                record::read_part(offset, range, |buffer, at| {
+                    file.as_ref().is_ok_and(|it| it.read_exact_at(buffer, at).is_ok())
+                })
+            };
+            if let Some(excerpt) = outline.and_then(|it| it.excerpt(reading, read)) {
+                return Ok(Some(excerpt));
+            }
+            // Reading it whole tells what is wrong, and lets repair replace it if it is damaged.
+            Ok(self.get(reading.next_batch())?.map(|bytes| reading.excerpt_of(bytes)).transpose()?.flatten())
+        })
+    }
+
     pub fn list(&self) -> Result<Listing, Error> {
         Ok(self.loaded_index()?.places.keys().copied().collect())
     }
@@ -126,6 +153,7 @@ impl Log {
     pub fn delete(&self) -> Result<(), Error> {
         let mut tail = lock(&self.tail);
         *tail = None;
+        lock(&self.index).outlines = Outlines::default();
         let files = lock(&self.index).files.clone();
         for number in files {
             self.folder.remove(self.stem(number))?;
@@ -151,15 +179,16 @@ impl Log {
     fn loaded_tail(&self) -> Result<MutexGuard<'_, Option<Tail>>, Error> {
         let tail = lock(&self.tail);
         if !lock(&self.index).is_loaded {
-            let (files, mut places) = (lock(&self.index).files.clone(), BTreeMap::new());
+            let files = lock(&self.index).files.clone();
+            let mut index = Index { files: files.clone(), is_loaded: true, ..Index::default() };
             // Oldest first, since a later record of one name was written to mend the earlier.
-            files.iter().try_for_each(|number| self.scan(*number, &mut places))?;
-            *lock(&self.index) = Index { files, is_loaded: true, places };
+            files.iter().try_for_each(|number| self.scan(*number, &mut index))?;
+            *lock(&self.index) = index;
         }
         Ok(tail)
     }
 
-    fn scan(&self, number: u32, places: &mut BTreeMap<(Ballot, u64), Place>) -> io::Result<()> {
+    fn scan(&self, number: u32, index: &mut Index) -> io::Result<()> {
         let path = self.folder.path_of(self.stem(number));
         let Some(file) = unless_missing(File::open(&path))? else { return Ok(()) };
         // The cache may hold writes that were never synced, or whose sync failed. Only what the disk has may be listed.
@@ -175,7 +204,8 @@ impl Log {
                 offset += BLOCK as u64;
                 continue;
             };
-            places.insert(key(&name), Place { file: number, offset });
+            index.places.insert(key(&name), Place { file: number, offset });
+            index.outlines.extend(Outline::of(name, &bytes));
             offset += record::size_on_disk(bytes.len()) as u64;
         }
         Ok(())

@@ -3,6 +3,8 @@
 //! Records stand alone. So a torn write or a bad block costs the records that it touches and no others, and nobody has
 //! to tell the one from the other.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use protocol::{Hash, encode};
 use segment::{BatchName, MAX_BATCH_BYTES};
@@ -44,6 +46,16 @@ pub fn read<E>(
     let mut bytes = vec![0; length as usize];
     let is_whole = fill(&mut bytes, offset + HEADER_BYTES as u64)? && Hash::of(&bytes) == hash;
     Ok(is_whole.then(|| (name, bytes.into())))
+}
+
+/// That `range` of the batch in the record at `offset`. Nothing is checked.
+pub fn read_part(
+    offset: u64,
+    range: Range<usize>,
+    fill: impl FnOnce(&mut [u8], u64) -> bool,
+) -> Option<Bytes> {
+    let mut bytes = (range.end <= MAX_BATCH_BYTES).then(|| vec![0; range.len()])?;
+    fill(&mut bytes, offset + (HEADER_BYTES + range.start) as u64).then(|| bytes.into())
 }
 
 /// It covers the offset, so that a record inside a batch, or one that was written to the wrong place, is none.

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::{Hash, decode};
-use segment::{BatchName, Listing, NodeId, Purpose, SegmentId};
+use segment::{BatchName, Excerpt, Listing, NodeId, Purpose, Reading, SegmentId};
 use serde::{Serialize, de::DeserializeOwned};
-use transport::{CallError, Client, Method, Problem, Replicas};
+use transport::{CallError, Client, Method, Problem, Replicas, StatusCode};
 
 use crate::{
-    FileName, MAX_BLOB_BYTES,
+    Error, FileName, MAX_BLOB_BYTES,
     files::to_hex,
     routes::{ABSENT, root},
 };
@@ -65,6 +65,21 @@ impl Remote {
     /// A batch, which the caller must still check against its segment's chain.
     pub async fn get_batch(&self, name: BatchName) -> Result<Option<Bytes>, RemoteError> {
         self.get(&named("batches", &name)).await
+    }
+
+    /// The next sections of `reading`, if it has the batch that this needs next. That store checks them against the chain.
+    pub async fn get_excerpt(&self, reading: &Reading) -> Result<Option<Excerpt>, RemoteError> {
+        let goes_on = |excerpt: &Excerpt| excerpt.rest.end.length < reading.from.end.length;
+        match self.get(&named("excerpts", reading)).await {
+            // During an upgrade, it may run a release that gives only whole batches.
+            Err(RemoteError::Refused(problem)) if problem.status == StatusCode::NOT_FOUND => {
+                let Some(bytes) = self.get_batch(reading.next_batch()).await? else { return Ok(None) };
+                Ok(reading.excerpt_of(bytes).map_err(|why| Problem::from(Error::from(why)))?)
+            }
+            found => {
+                found?.map(|it| decode(&it).ok().filter(goes_on).ok_or(RemoteError::Garbled)).transpose()
+            }
+        }
     }
 
     /// Which of a segment's batches it has.

@@ -29,6 +29,7 @@ pub fn routes(store: Store, node: NodeId, callers: &Callers, allowed: &'static [
     let router = Router::new()
         .route(&at("batches/{name}"), put_batch(Purpose::Write).get(get_batch))
         .route(&at("copies/{name}"), put_batch(Purpose::Copy))
+        .route(&at("excerpts/{reading}"), get(get_excerpt))
         .route(&at("segments"), get(async |State(store): State<Store>| encode(&store.list_segments())))
         .route(&at("segments/{segment}"), get(list_batches).delete(delete_segment))
         .route(&at("blobs"), get(async |State(store): State<Store>| encode(&store.list_blobs())))
@@ -56,6 +57,10 @@ async fn put_batch(
 
 async fn get_batch(store: State<Store>, name: Path<String>) -> Answer {
     present(store.get_batch(parse(&name)?).await?)
+}
+
+async fn get_excerpt(store: State<Store>, reading: Path<String>) -> Answer {
+    present(store.get_excerpt(parse(&reading)?).await?.map(|excerpt| encode(&excerpt).into()))
 }
 
 async fn list_batches(store: State<Store>, segment: Path<String>) -> Answer {

@@ -5,7 +5,6 @@
 
 mod agenda;
 mod cache;
-mod chain;
 mod checkpoints;
 mod count;
 pub(crate) mod files;
@@ -77,7 +76,7 @@ pub(crate) struct Counter {
     states: Cache<Arc<ShardState>, 8>,
     /// Pages of digests.
     pages: Cache<Bytes, 64>,
-    /// The node whose store last had what was looked for.
+    /// The other node whose store last had what was looked for.
     last_source: AtomicU32,
     /// The address that last gave each group's partial.
     preferred: Mutex<BTreeMap<GroupId, String>>,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use segment::{BatchName, Listing, NodeId, Purpose, SegmentId};
+use segment::{BatchName, Excerpt, Listing, NodeId, Purpose, Reading, SegmentId};
 use store::{FileName, Remote, RemoteError, Store};
 
 use crate::Node;
@@ -56,6 +56,13 @@ impl AnyStore {
         match self {
             Self::Own(store, timeout) => within(*timeout, store.get_batch(name)).await,
             Self::Remote(store) => store.get_batch(name).await,
+        }
+    }
+
+    pub async fn get_excerpt(&self, reading: &Reading) -> Result<Option<Excerpt>, RemoteError> {
+        match self {
+            Self::Own(store, timeout) => within(*timeout, store.get_excerpt(reading.clone())).await,
+            Self::Remote(store) => store.get_excerpt(reading).await,
         }
     }
 

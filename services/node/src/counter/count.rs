@@ -5,13 +5,12 @@ use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 use aggregator::{Request, api::SealingKeyId};
 use enclave_host::ShardState;
 use protocol::{Close, Closing, GroupId, Hash, PublicKey, Slot};
-use segment::{Contents, Digest, Section};
+use segment::{Contents, Digest, Reading, Section};
 use tokio::{task::spawn_blocking, time::Instant};
 
 use super::{
     agenda::{Count, NO_CHECKPOINT, Needs, closes},
     build_of,
-    chain::{Chain, Link},
     checkpoints::{self, GONE, NewCheckpoint},
     files::{RootName, pages},
     losses,
@@ -78,21 +77,20 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
 
     let mut tally = None;
     for (open, seal) in &chains {
-        let mut chain = Chain::new(open.segment, *seal, slot);
-        loop {
-            let batch = match chain.next(|name, is_a_guess| turn.stores().batch(open, name, is_a_guess)).await
-            {
-                Ok(Link::Batch(batch)) => batch,
-                Ok(Link::End) => break,
-                Ok(Link::Missing) => return losses::log(turn, asked, shard, lost(keys), "a batch").await,
+        let mut reading = Reading { segment: open.segment, from: *seal, slot, keys: keys.clone() };
+        while !reading.is_over() {
+            let excerpt = match turn.stores().excerpt(open, &reading).await {
+                Ok(Some(excerpt)) => excerpt,
+                Ok(None) => return losses::log(turn, asked, shard, lost(keys), "a batch").await,
                 Err(why) => {
                     turn.pause_after(why).await;
                     continue;
                 }
             };
-            for section in batch.sections().iter().filter(|section| section.header.slot == slot) {
+            reading.from = excerpt.rest;
+            for section in excerpt.sections {
                 let key = section.header.key;
-                let Some(secret) = secrets.get(&key) else { continue };
+                let secret = secrets.get(&key).ok_or("a store gave another key's section")?;
                 let build = build.as_ref().ok_or("it does not run the build of a key that has uploads")?;
                 match secret {
                     Ok(Found::Held) => {}
@@ -105,7 +103,7 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
                     Some(tally) => tally,
                     None => tally.insert(Tally::begin(turn, build, count, &key).await?),
                 };
-                tally.add(section.clone()).await?;
+                tally.add(section).await?;
             }
         }
     }

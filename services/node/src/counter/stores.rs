@@ -1,19 +1,25 @@
 //! Reading from whichever store has a thing, and writing to a quorum of them.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::atomic::Ordering::Relaxed,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use protocol::GroupId;
-use segment::{Batch, BatchError, BatchName, NodeId, Open};
+use segment::{Excerpt, NodeId, Open, Reading};
 use store::FileName;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::ranks;
 use crate::{AnyStore, Node, node::Setback};
 
 /// After this long with no answer, another store is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
+/// The same for a store that is unlikely to have the thing. There may be hundreds, and the silent one may only be busy.
+const STRAY_AFTER: Duration = Duration::from_secs(1);
 
 /// All the deployment's stores. Where a call gives `None`, **every** node has said that it lacks the thing.
 #[derive(Clone, Copy)]
@@ -79,7 +85,7 @@ impl Stores<'_> {
     /// The files of the stores that answer, and why some store did not.
     pub async fn list(self) -> (BTreeSet<FileName>, Result<(), Setback>) {
         let list = |id| async move { (id, async { Ok(self.store(id)?.list_files().await?) }.await) };
-        let mut lists = FuturesUnordered::from_iter(self.in_order(Vec::new()).into_iter().map(list));
+        let mut lists = FuturesUnordered::from_iter(self.in_order(&[]).into_iter().map(list));
         let (mut files, mut outcome) = (BTreeSet::new(), Ok(()));
         while let Some((id, list)) = lists.next().await {
             match list {
@@ -90,30 +96,16 @@ impl Stores<'_> {
         (files, outcome)
     }
 
-    /// The batch of that name. It must still be checked against its chain.
-    ///
-    /// A guess is asked of one store alone, the last that was of use. To hedge them all would bury stores that are only busy.
-    pub async fn batch(
-        self,
-        open: &Open,
-        name: BatchName,
-        is_a_guess: bool,
-    ) -> Result<Option<Batch>, Setback> {
-        let get = |store: AnyStore| async move {
-            match store.get_batch(name).await?.map(Batch::decode) {
-                Some(Err(newer @ BatchError::Newer(_))) => Err(newer.into()),
-                batch => Ok(batch.and_then(Result::ok).filter(|batch| batch.name() == name)),
-            }
-        };
-        if !is_a_guess {
-            return self.first(open.stores.clone(), get).await;
+    /// The next sections of `reading`, which is of the segment that began with `open`.
+    pub async fn excerpt(self, open: &Open, reading: &Reading) -> Result<Option<Excerpt>, Setback> {
+        // Once it is sealed, the whole triple copies it.
+        let mut likely = open.stores.clone();
+        {
+            let document = &self.node.configuration.borrow().document;
+            let triple = document.triple_of(open.node.0);
+            likely.extend(triple.into_iter().flat_map(|(triple, _)| ranks::members(document, triple)));
         }
-        let last = NodeId(self.node.counter.last_source.load(Relaxed));
-        let source = open.stores.contains(&last).then_some(last);
-        match source.or_else(|| self.in_order(open.stores.clone()).first().copied()) {
-            Some(source) => get(self.store(source)?).await,
-            None => Ok(None),
-        }
+        self.first(likely, |store| async move { Ok(store.get_excerpt(reading).await?) }).await
     }
 
     pub fn store(self, id: NodeId) -> Result<AnyStore, Setback> {
@@ -135,13 +127,20 @@ impl Stores<'_> {
     ) -> Result<Option<T>, Setback> {
         let ask = &ask;
         let ask = |id| async move { (id, async { ask(self.store(id)?).await }.await) };
-        let (mut unasked, mut asking) = (self.in_order(likely).into_iter(), FuturesUnordered::new());
-        let mut outcome = Ok(None);
+        let (mut unasked, mut asking) = (VecDeque::from(self.in_order(&likely)), FuturesUnordered::new());
+        let (mut outcome, mut hedge_at) = (Ok(None), Instant::now());
         loop {
-            asking.extend(unasked.next().map(ask));
-            match timeout(HEDGE_AFTER, asking.next()).await {
+            if asking.is_empty() || hedge_at <= Instant::now() {
+                asking.extend(unasked.pop_front().map(ask));
+                let is_likely =
+                    unasked.front().is_some_and(|id| likely.contains(id) || *id == self.last_source());
+                hedge_at = Instant::now() + if is_likely { HEDGE_AFTER } else { STRAY_AFTER };
+            }
+            match timeout_at(hedge_at, asking.next()).await {
                 Ok(Some((id, Ok(Some(found))))) => {
-                    self.node.counter.last_source.store(id.0, Relaxed);
+                    if id != self.node.config.id {
+                        self.node.counter.last_source.store(id.0, Relaxed);
+                    }
                     return Ok(Some(found));
                 }
                 Ok(Some((id, Err(why)))) => outcome = Err(self.blame(id, why)),
@@ -152,12 +151,16 @@ impl Stores<'_> {
     }
 
     /// Every node. The `likely` ones come first, and of those this one, and then the last that was of use.
-    fn in_order(self, likely: Vec<NodeId>) -> Vec<NodeId> {
-        let (own, last) = (self.node.config.id, NodeId(self.node.counter.last_source.load(Relaxed)));
+    fn in_order(self, likely: &[NodeId]) -> Vec<NodeId> {
+        let (own, last) = (self.node.config.id, self.last_source());
         let mut nodes =
             Vec::from_iter(self.node.configuration.borrow().document.nodes().map(|it| NodeId(it.0)));
         nodes.sort_by_key(|id| (!likely.contains(id), *id != own, *id != last));
         nodes
+    }
+
+    fn last_source(self) -> NodeId {
+        NodeId(self.node.counter.last_source.load(Relaxed))
     }
 
     fn home_of(self, shard: GroupId) -> Vec<NodeId> {
