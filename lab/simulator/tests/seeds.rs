@@ -95,6 +95,12 @@ fn a_store_that_is_refilled_before_a_segment_is_logged_gets_its_first_batch_back
 }
 
 #[test]
+fn a_slot_that_is_counted_after_a_later_one_leaves_every_release_whole() {
+    let output = simulator("run 1 6 --scenario deployment --round uncountable-slot --jobs 6 --verbose");
+    assert!(output.ends_with("6 passed, 0 failed\n") && output.contains("after a later slot's"), "{output}");
+}
+
+#[test]
 fn a_twin_of_one_node_loses_nothing() {
     passes("1 4 --scenario storm --round twin");
 }

@@ -3,7 +3,7 @@
 use protocol::{Slot, Slots};
 use register::{Horizon, Vote};
 
-use crate::{Open, Record, Round, RoundError, SegmentId};
+use crate::{Open, Record, Round, RoundError, SegmentId, reading::may_hold};
 
 /// The segments that the ledger knows. Writers, sealers and counters must give it only **witnessed** entries.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -121,12 +121,27 @@ impl Segments {
         if !(self.forgotten_below..self.finished_below()).contains(&slot) {
             return None;
         }
-        let holders = self.iter().filter(|it| it.id().first_slot <= slot && !it.lies_below(slot));
-        let chain = |segment: &Segment| match segment.seal {
-            Some(Seal::At(tip)) => Some((segment.open.clone(), tip)),
-            _ => None,
-        };
-        Some(holders.map(chain).collect::<Option<_>>().map_or(Contents::Lost, Contents::Chains))
+        Some(
+            self.holders(slot)
+                .map(Segment::chain)
+                .collect::<Option<_>>()
+                .map_or(Contents::Lost, Contents::Chains),
+        )
+    }
+
+    /// The chains with which the [contents](Self::contents) of `slot` will begin, unless it is lost. There are none until the slot
+    /// before it is finished. By then no segment below `slot` can open, all are sealed, and no mark changes them.
+    pub fn leading(&self, slot: Slot) -> Vec<(Open, Vote)> {
+        let is_fixed = (self.forgotten_below..=self.finished_below()).contains(&slot);
+        self.holders(slot)
+            .take_while(|it| is_fixed && it.id().first_slot < slot)
+            .map_while(Segment::chain)
+            .collect()
+    }
+
+    /// Whether those may hold any upload of that slot.
+    pub fn has_leading_uploads(&self, slot: Slot) -> bool {
+        self.leading(slot).iter().any(|(_, seal)| may_hold(*seal, slot))
     }
 
     /// Whether a lost seal covers `slot`, so that nothing in it will be counted, though it may not be finished yet.
@@ -138,6 +153,10 @@ impl Segments {
     pub fn forget_below(&mut self, slot: Slot) {
         self.forgotten_below = slot.min(self.finished_below()).max(self.forgotten_below);
         self.segments.retain(|segment| !segment.lies_below(self.forgotten_below));
+    }
+
+    fn holders(&self, slot: Slot) -> impl Iterator<Item = &Segment> {
+        self.iter().filter(move |it| it.id().first_slot <= slot && !it.lies_below(slot))
     }
 
     fn get_mut(&mut self, id: SegmentId) -> Option<&mut Segment> {
@@ -164,6 +183,11 @@ impl Segment {
     /// How it ended.
     pub fn seal(&self) -> Option<Seal> {
         self.seal
+    }
+
+    fn chain(&self) -> Option<(Open, Vote)> {
+        let Some(Seal::At(tip)) = self.seal else { return None };
+        Some((self.open.clone(), tip))
     }
 
     fn seal_at(&mut self, tip: Option<Vote>, present: Slot) {
@@ -198,5 +222,56 @@ impl Segment {
                 Some(Seal::Lost(slots)) => slots.end <= slot,
                 None => false,
             }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::Hash;
+    use register::{End, ProcessId};
+
+    use super::*;
+    use crate::NodeId;
+
+    #[test]
+    fn whatever_is_logged_later_a_slots_contents_begin_with_its_leading_chains() {
+        let (mut dice, mut checked) = (Hash::default(), 0);
+        for _ in 0..2000 {
+            let (mut segments, mut promised) = (Segments::default(), Vec::new());
+            for step in 0..60 {
+                dice = Hash::of(&dice.0);
+                let (present, [kind, first, nonce, length, reach, ..]) = (Slot(step / 15 + 1), dice.0);
+                let first_slot = Slot(present.0 - u32::from(first % 2));
+                let (segment, writer) = (SegmentId { first_slot, nonce: [nonce % 2; 16] }, ProcessId(1));
+                let (stores, keepers) = (vec![NodeId(0)], vec![Some(writer); 4]);
+                let open = Open { segment, node: NodeId(0), writer, stores, copies: 1, keepers };
+                let slot = u64::from(first_slot.0) + u64::from(reach % 3);
+                let tip =
+                    Vote { end: End { length: 2 + u64::from(length), hash: dice, slot }, ..open.first_tip() };
+                let record = match kind % 8 {
+                    0..3 => Record::Open(open),
+                    3..6 => Record::Seal(segment, Some(tip)),
+                    6 => Record::Mark(segment, tip),
+                    _ => Record::Floor(first_slot),
+                };
+                segments.apply(&record, present);
+                promised.extend((0..6).map(|slot| (Slot(slot), segments.leading(Slot(slot)))));
+            }
+            for id in Vec::from_iter(segments.unsealed().map(Segment::id)) {
+                segments.apply(&Record::Seal(id, segments.get(id).map(Segment::mark)), Slot(6));
+            }
+            segments.apply(&Record::Floor(Slot(6)), Slot(6));
+            for (slot, leading) in promised.iter().filter(|(_, leading)| !leading.is_empty()) {
+                // Only a segment that the leading chains do not include can have lost it.
+                assert!(
+                    leading.iter().all(|it| segments.get(it.0.segment).unwrap().chain().as_ref() == Some(it))
+                );
+                if let Some(Contents::Chains(chains)) = segments.contents(*slot) {
+                    assert!(chains.starts_with(leading));
+                    checked += 1;
+                }
+            }
+        }
+        assert!(checked > 1000, "only {checked} cases had leading chains");
     }
 }

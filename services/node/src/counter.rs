@@ -23,6 +23,7 @@ mod report;
 mod retention;
 mod second_uploads;
 mod stores;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -82,6 +83,8 @@ pub(crate) struct Counter {
     preferred: Mutex<BTreeMap<GroupId, String>>,
     // These bound memory and disk, and leave cores for receipts.
     counts: Semaphore,
+    /// Apart, so that no release waits for a slot that is not finished.
+    early_counts: Semaphore,
     drafts: Semaphore,
     sorts: Semaphore,
     publications: Semaphore,
@@ -91,6 +94,7 @@ pub(crate) struct Counter {
     is_refilled: AtomicBool,
     refill_failure: Mutex<Option<String>>,
     copies: AtomicU64,
+    counted_early: AtomicU64,
     second_uploads: SecondUploads,
     free_bytes: AtomicU64,
 }
@@ -108,6 +112,7 @@ impl Default for Counter {
             last_source: AtomicU32::default(),
             preferred: Mutex::default(),
             counts: Semaphore::new(2),
+            early_counts: Semaphore::new(2),
             drafts: Semaphore::new(4),
             sorts: Semaphore::new(1),
             publications: Semaphore::new(8),
@@ -116,6 +121,7 @@ impl Default for Counter {
             is_refilled: AtomicBool::default(),
             refill_failure: Mutex::default(),
             copies: AtomicU64::default(),
+            counted_early: AtomicU64::default(),
             second_uploads: SecondUploads::default(),
             free_bytes: AtomicU64::new(u64::MAX),
         }

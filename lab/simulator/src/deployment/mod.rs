@@ -3,13 +3,15 @@
 //! The fleet sees a cluster that is already running, and records what its clients send and get back. The faults are
 //! added to that history, and `checker` judges it as it would a run of real processes.
 
+mod closes;
+mod enclaves;
 mod history;
 mod machines;
 mod mixes;
 mod roles;
 mod workload;
 
-use std::{cell::RefCell, fs, path::Path, rc::Rc, thread::sleep, time::Duration};
+use std::{cell::RefCell, fs, path::Path, rc::Rc, sync::Arc, thread::sleep, time::Duration};
 
 use ::deployment::{
     Binaries, Core, Deployment, MachineFolder, Node, NodeStatus, Operator, Options, Role, Topology, init,
@@ -17,7 +19,7 @@ use ::deployment::{
 use anyhow::{Context, Result, bail, ensure};
 use fleet::Served;
 use platform::ClockPlan;
-use protocol::{GRACE_SECONDS, GroupId, Slot};
+use protocol::{Catalog, GRACE_SECONDS, GroupId, Slot};
 use rand::seq::SliceRandom;
 use tokio::runtime::{Builder, Runtime};
 
@@ -59,6 +61,7 @@ struct Cluster {
     groups: u8,
     rounds: &'static [Round],
     served: Served,
+    tap: enclaves::Tap,
     /// When the last phone checks in.
     load_ends: Duration,
 }
@@ -75,6 +78,7 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
     let began = kernel().now + until_start;
     let load_ends = began + Duration::from_secs_f64(setting.workload.duration_s());
     let (cluster, calm) = (Cluster::new(&setting, start_s, load_ends)?, load_ends - setting.calm);
+    kernel().store_writes = Some(Vec::new());
     let report = start_fleet(&setting, &cluster, start_s);
 
     let mut faults = Faults::start(&cluster, choices, random)?;
@@ -103,6 +107,7 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
     };
     faults.end_round()?;
 
+    let closes = if choices.core == Core::Segments { cluster.judge_closes()? } else { Default::default() };
     let unmarked = faults.forgot_everywhere_at.map(|at| at - setting.unmarked_for()..at);
     let saved_by_new_build = history::judge(HISTORY, &faults.records, began, unmarked)?;
     if choices.core == Core::Segments {
@@ -126,7 +131,7 @@ pub fn play(scenario: Scenario, choices: Choices, random: &mut Random) -> Result
         receipts => format!(", with {receipts} receipts from the new build"),
     };
     Ok(format!(
-        "{setting}; {saved} of {offered} check-ins saved{by_new_build}; releases {:?}; {faults}",
+        "{setting}; {saved} of {offered} check-ins saved{by_new_build}; {closes}; releases {:?}; {faults}",
         report.releases
     ))
 }
@@ -211,6 +216,7 @@ impl Cluster {
             groups,
             rounds: setting.rounds,
             served,
+            tap: Default::default(),
             load_ends,
         })
     }
@@ -224,6 +230,22 @@ impl Cluster {
             .block_on(async { tokio::time::timeout(GLANCE, self.operator.status(node)).await })
             .ok()?
             .ok()
+    }
+
+    fn judge_closes(&self) -> Result<closes::Judged> {
+        let (ledger, trust) = (self.deployment.ledger()?, Arc::new(self.deployment.trust()?));
+        let mut catalog = Catalog::new(trust.clone());
+        let deadline = kernel().now + SETTLES_WITHIN;
+        let log = loop {
+            match self.runtime.block_on(ledger.follow(catalog.position().clone(), &trust.ledger)) {
+                Ok((log, _)) => break log,
+                Err(why) => ensure!(kernel().now < deadline, "the log cannot be read: {why}"),
+            }
+            sleep(SUPERVISE_EVERY);
+        };
+        let writes = kernel().store_writes.take().unwrap_or_default();
+        _ = catalog.advance(log);
+        closes::judge(Catalog::new(trust), catalog.entries().to_vec(), &writes, &self.tap)
     }
 
     /// Fails if some server would still have `tally status` call for a person.
@@ -249,9 +271,9 @@ impl System for Cluster {
         let server = |node: Node| {
             let machine = self.deployment.machine(&node.machine);
             let (folder, data) = (machine.path().to_owned(), machine.path().join("data"));
-            let (peers, role) = (peers_of(&node), node.role);
+            let (peers, role, tap) = (peers_of(&node), node.role, self.tap.clone());
             let main = move |folder: &Path| {
-                roles::run(role, &MachineFolder::at(folder).context("it has no folder")?)
+                roles::run(role, &MachineFolder::at(folder).context("it has no folder")?, &tap)
             };
             Server { name: node.name, peers, folder, data, main: Rc::new(main) }
         };
@@ -311,6 +333,14 @@ impl System for Cluster {
 
     fn has_released(&self, end: Slot) -> bool {
         self.served.settled_until() >= Some(end)
+    }
+
+    fn keep_a_slot_uncountable(&self) {
+        self.tap.begin_sabotage();
+        while !self.tap.is_sabotage_passed() && !self.load_left().is_zero() {
+            sleep(SUPERVISE_EVERY);
+        }
+        self.tap.end_sabotage();
     }
 
     fn is_ready(&self, server: &Server) -> bool {

@@ -8,15 +8,17 @@ use node::Launcher;
 use protocol::Hash;
 use tokio::runtime::Builder;
 
+use super::enclaves::Tap;
+
 /// Stands for the aggregator's binary. Every build runs the same code here, and only its measurement differs.
 pub const FIRST_BUILD: &str = "/tally-aggregator";
 
-pub fn run(role: Role, machine: &MachineFolder) -> Result<()> {
+pub fn run(role: Role, machine: &MachineFolder, tap: &Tap) -> Result<()> {
     env::set_current_dir(machine.path())?;
     let config = machine.config(role);
     transport::heed_moves();
     if role == Role::Aggregator {
-        return run_aggregator(machine, &read_toml(&config)?);
+        return run_aggregator(machine, &read_toml(&config)?, tap);
     }
     let has_one_thread = matches!(role, Role::Witness | Role::Keeper | Role::Ledger);
     run_to_exit(
@@ -41,11 +43,11 @@ pub fn run_to_exit<T>(mut runtime: Builder, main: impl Future<Output = Result<T>
 }
 
 /// The enclave has threads in its host's process, since the two live and die as one anyway.
-fn run_aggregator(machine: &MachineFolder, config: &tee_emulator::Config) -> Result<()> {
+fn run_aggregator(machine: &MachineFolder, config: &tee_emulator::Config, tap: &Tap) -> Result<()> {
     let (binary, trust) =
         (fs::read(machine.own_build()).or_else(|_| fs::read(FIRST_BUILD))?, fs::read(&config.trust)?);
     let (build, chip) = (Hash::of(&binary), config.chip.clone());
-    let chip = PretendingChip { chip, trust: trust.clone(), installed: build };
+    let chip = PretendingChip { chip, trust: trust.clone(), installed: build, tap: tap.clone() };
     let (host, trust) = (fs::read(&config.host)?, protocol::decode(&trust)?);
     run_to_exit(Builder::new_current_thread(), async {
         if config.host.ends_with(Core::Segments.host_file()) {
@@ -61,6 +63,7 @@ struct PretendingChip {
     chip: tee_emulator::Chip,
     trust: Vec<u8>,
     installed: Hash,
+    tap: Tap,
 }
 
 impl Launcher for PretendingChip {
@@ -81,7 +84,7 @@ impl Launcher for PretendingChip {
     fn launch(&self, build: Hash) -> Result<UnixStream> {
         let (hardware, (to_enclave, to_host)) = (self.chip.pretend(build, &self.trust)?, UnixStream::pair()?);
         thread::spawn(move || aggregator::serve(hardware, to_host));
-        Ok(to_enclave)
+        Ok(self.tap.insert(to_enclave)?)
     }
 
     fn forget(&self, build: Hash) {

@@ -99,6 +99,9 @@ pub trait System {
         true
     }
 
+    /// Has every enclave refuse one slot, until a later one is counted or the load ends.
+    fn keep_a_slot_uncountable(&self) {}
+
     /// Whether that server says that it has caught up.
     fn is_ready(&self, _server: &Server) -> bool {
         self.complaint().is_none()

@@ -94,6 +94,8 @@ pub enum Round {
     CopiedTriple,
     /// Most of a triple's disks are lost as the load ends. The hours after its recovery have no uploads, and must not be lost
     LossBeforeALull,
+    /// No enclave can count one slot until a later one is counted. Every release must be whole
+    UncountableSlot,
 }
 
 impl Round {
@@ -225,6 +227,7 @@ impl Faults<'_> {
             Round::RestoredSite => self.restore_a_site_beside_an_absent_one(random)?,
             Round::LedgerDown => self.serve_without_the_ledger(&nodes, random)?,
             Round::FatalPowerCut => self.lose_a_node_in_a_power_cut(&nodes, random)?,
+            Round::UncountableSlot => self.system.keep_a_slot_uncountable(),
             Round::Twin => self.run_a_twin(nodes[0], random)?,
             Round::LostLog if self.let_keepers_forget() => self.lose_the_log_for_a_while(random)?,
             Round::ForgetfulKeepers if self.let_keepers_forget() => {

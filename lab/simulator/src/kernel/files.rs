@@ -45,10 +45,17 @@ impl SlowReads {
     }
 }
 
+/// Bytes that were written to one of a store's files.
+pub struct StoreWrite {
+    pub offset: usize,
+    pub bytes: Vec<u8>,
+}
+
 pub(super) struct OpenFile {
     inode: InodeId,
     position: usize,
     appends: bool,
+    is_in_a_store: bool,
     /// If it is a folder: the last name that has been listed.
     listed: Option<String>,
 }
@@ -89,13 +96,16 @@ pub(super) fn open(from: i32, path: &str, flags: i32, mode: u32) -> Outcome {
 pub(super) fn write(descriptor: i32, bytes: &[u8], offset: Option<usize>) -> Outcome {
     crash_point();
     let mut kernel = kernel();
-    let &mut OpenFile { inode, position, appends, .. } = kernel.open_file(descriptor)?;
+    let &mut OpenFile { inode, position, appends, is_in_a_store, .. } = kernel.open_file(descriptor)?;
     let length = kernel.inodes.file(inode)?.contents.length;
     let at = offset.unwrap_or(if appends { length } else { position });
     if at + bytes.len() > length {
         kernel.demand_space(inode)?;
     }
     kernel.inodes.file(inode)?.write(at, bytes);
+    if let Some(writes) = kernel.store_writes.as_mut().filter(|_| is_in_a_store) {
+        writes.push(StoreWrite { offset: at, bytes: bytes.to_vec() });
+    }
     kernel.add_to_fingerprint(bytes.last_chunk().copied().map_or(0, u64::from_le_bytes));
     if offset.is_none() {
         kernel.open_file(descriptor)?.position = at + bytes.len();
@@ -211,7 +221,8 @@ impl Kernel {
         if has(libc::O_TRUNC) {
             self.inodes.file(inode)?.set_length(0);
         }
-        let file = OpenFile { inode, position: 0, appends: has(libc::O_APPEND), listed: None };
+        let is_in_a_store = path.split('/').any(|name| ["batches", "files"].contains(&name));
+        let file = OpenFile { inode, position: 0, appends: has(libc::O_APPEND), is_in_a_store, listed: None };
         Ok(self.open_object(Object::File(file), false))
     }
 

@@ -41,7 +41,7 @@ use rand::{RngExt, SeedableRng};
 
 pub use self::{
     disk::{DiskHealth, Image},
-    files::SlowReads,
+    files::{SlowReads, StoreWrite},
     processes::{Ending, Stop, wait_for_any_line, wait_for_line},
     trap::{exit, print},
 };
@@ -77,6 +77,8 @@ pub struct Kernel {
     pub prints_log: bool,
     /// A hash of the time and result of every system call, and of samples of the bytes written.
     pub fingerprint: u64,
+    /// If set, it gains all that stores write, whatever becomes of their disks.
+    pub store_writes: Option<Vec<StoreWrite>>,
     random: Random,
     timers: BTreeMap<TimerId, Timer>,
     timers_set: u64,
@@ -156,6 +158,7 @@ pub fn simulate(seed: u64, scenario: impl FnOnce() + 'static) -> anyhow::Result<
         cores: 1,
         prints_log: false,
         fingerprint: 0,
+        store_writes: None,
         random: Random::seed_from_u64(seed),
         timers: BTreeMap::new(),
         timers_set: 0,

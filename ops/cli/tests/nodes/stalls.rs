@@ -36,7 +36,7 @@ pub async fn save_section(stage: &Stage, header: Header, sealed: transport::Byte
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_slot_that_cannot_be_counted_holds_up_its_shard_until_the_operator_gives_it_up() {
+async fn a_slot_that_cannot_be_counted_stays_open_until_the_operator_gives_it_up() {
     let stage = Stage::on_nodes().await;
     let give_up = |hour| format!("group give-up 0 {}", slot(hour).0);
     let mut saved = Vec::new();
@@ -54,7 +54,7 @@ async fn a_slot_that_cannot_be_counted_holds_up_its_shard_until_the_operator_giv
     })
     .await;
     assert!(stage.tally(&give_up(1)).unwrap_err().contains("is closed already"));
-    assert!(stage.tally(&give_up(3)).is_err(), "it only waits for the slot before it");
+    assert!(stage.tally(&give_up(3)).is_err(), "its own uploads can be counted");
     eventually("giving up", async || stage.tally(&give_up(2))).await;
     assert_eq!(stage.release(stage.hourly, hours(2, 1)).await, Err("lost".into()));
     assert_eq!(stage.deliver(&saved[1]).await, phone::Verdict::Closed);
@@ -135,8 +135,10 @@ pub async fn assert_it_comes_unaided(stage: &Stage, hour: u32, command: &str) {
 async fn jn15_a_slot_that_cannot_be_counted_holds_up_no_later_hour_of_its_day() {
     let stage = Stage::on_nodes().await;
     save_nonsense(&stage, stage.save_some().await[0].header).await;
-    stage.go_to(3).await;
-    stage.save_some().await;
+    for hour in 2..4 {
+        stage.go_to(hour).await;
+        stage.save_some().await;
+    }
     stage.go_to(5).await;
     stage.assert_whole(2).await;
     stage.assert_whole(3).await;

@@ -38,7 +38,8 @@ pub(super) enum Task {
     Check(Check),
 }
 
-/// A shard's first finished slot of a day that is not closed, or the next after one that is passed over.
+/// A shard's first slot of a day that is not closed, or the next after one that is passed over. It is the same task before and
+/// after that slot is finished.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub(super) struct Count {
     pub shard: GroupId,
@@ -175,6 +176,11 @@ impl Agenda {
         self.uncounted.values().copied().fold(self.finished_below, Slot::min)
     }
 
+    /// Whether `task` may log its result. A count begins before that, once the slot before its own is finished.
+    pub fn is_due(&self, task: &Task) -> bool {
+        !matches!(task, Task::Count(count) if count.slot >= self.finished_below)
+    }
+
     /// Those that a due count or a ready release is to read.
     pub fn awaited_checkpoints(&self) -> Vec<RootName> {
         let awaited = |task: &Task| if let Task::Check(check) = task { Some(check.roots[0]) } else { None };
@@ -202,7 +208,7 @@ impl Agenda {
         }
     }
 
-    /// One build's `keys` of one day are closed a step at a time, so that each count begins where the last ended.
+    /// One build's `keys` of one day are counted a slot at a time, so that each count begins where the last ended.
     fn plan_closes(
         &mut self,
         catalog: &Catalog,
@@ -213,11 +219,15 @@ impl Agenda {
     ) -> Vec<Task> {
         let (mut before_offers, mut to_count) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let mut lost = Vec::new();
+        let begins_early =
+            std::cell::LazyCell::new(|| segments.has_leading_uploads(segments.finished_below()));
         for key in keys {
             let offered_from = std::cell::LazyCell::new(|| first_offered(catalog, key));
-            for slot in open_slots(catalog, key).filter(|slot| *slot < self.finished_below) {
+            let is_finished = |slot: Slot| slot < self.finished_below;
+            let may_begin = |slot: &Slot| is_finished(*slot) || *slot == self.finished_below && *begins_early;
+            for slot in open_slots(catalog, key).filter(may_begin) {
                 match slot < *offered_from {
-                    true => before_offers.push((key.public, slot)),
+                    true => before_offers.extend(is_finished(slot).then_some((key.public, slot))),
                     false => to_count.entry(slot).or_default().push(key.public),
                 }
             }
@@ -229,25 +239,26 @@ impl Agenda {
         if let Some(slot) = first {
             self.uncounted.insert(shard, slot.min(self.counted_below(shard)));
         }
-        if !before_offers.is_empty() {
-            let empty = Closing::Frozen { mark: NO_CHECKPOINT, uploads: 0 };
-            return vec![Task::Close(shard, closes(before_offers, empty))];
-        }
+        // These name no checkpoint, so a count that has begun goes on beside them.
+        let empty = closes(before_offers, Closing::Frozen { mark: NO_CHECKPOINT, uploads: 0 });
+        let mut tasks = Vec::from_iter((!empty.is_empty()).then_some(Task::Close(shard, empty)));
         if !lost.is_empty() {
-            return vec![Task::Close(shard, closes(lost, Closing::Lost))];
+            return vec![tasks.pop().unwrap_or_else(|| Task::Close(shard, closes(lost, Closing::Lost)))];
         }
-        let Some(first) = first else { return Vec::new() };
+        let Some(first) = first else { return tasks };
         let roots = roots_of(catalog, keys, first.day());
-        let (previous, mut counts) = (roots.first().copied(), Vec::new());
+        let previous = roots.first().copied();
         for (slot, keys) in to_count {
             let is_stuck = keys.iter().any(|key| stuck.contains(&(*key, slot)));
-            counts.push(Task::Count(Count { shard, slot, keys, previous, passes_over: slot > first }));
+            tasks.push(Task::Count(Count { shard, slot, keys, previous, passes_over: slot > first }));
             if !is_stuck {
                 break;
             }
         }
-        let check = Some(Check { roots, needs: Needs::OF_A_COUNT }).filter(|check| !check.roots.is_empty());
-        counts.into_iter().chain(check.map(Task::Check)).collect()
+        if first < self.finished_below && !roots.is_empty() {
+            tasks.push(Task::Check(Check { roots, needs: Needs::OF_A_COUNT }));
+        }
+        tasks
     }
 
     fn plan_releases(

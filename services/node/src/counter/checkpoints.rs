@@ -1,6 +1,9 @@
 //! Moving a shard's state between the enclave and the stores.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use aggregator::api::SealingKeyId;
 use bytes::Bytes;
@@ -88,6 +91,14 @@ impl<'a> NewCheckpoint<'a> {
     pub async fn spill(&mut self, state: &ShardState) -> Result<(), Setback> {
         self.seal(state, Vec::new()).await?;
         Ok(state.free_chunks(self.chunks.keys().copied().collect()).await?)
+    }
+
+    /// Whether each chunk that it builds on is still in some store.
+    pub async fn has_its_chunks(&self) -> bool {
+        let has_all =
+            |held: BTreeSet<_>| self.chunks.values().all(|part| held.contains(&part.file(self.shard)));
+        has_all(self.turn.node.store.list_files().into_iter().collect())
+            || has_all(self.turn.stores().list().await.0)
     }
 
     /// Closes the slot for `keys`, puts the state and the `pages` of digests on a quorum, and returns their mark.

@@ -1,19 +1,27 @@
-//! Counting one finished slot of one shard.
+//! Counting one slot of one shard, in two stages.
+//!
+//! > A close names its previous checkpoint plus exactly the shard's sections in the slot's contents, taken in the ledger's order,
+//! > whoever counted them and whenever.
+//!
+//! The first stage only saves time. It logs nothing, and the second starts again unless all that it did still holds.
 
-use std::{collections::BTreeMap, fmt::Display, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
-use aggregator::{Request, api::SealingKeyId};
-use enclave_host::ShardState;
+use aggregator::api::SealingKeyId;
 use protocol::{Close, Closing, GroupId, Hash, PublicKey, Slot};
-use segment::{Contents, Digest, Reading, Section};
-use tokio::{task::spawn_blocking, time::Instant};
+use segment::{Contents, Open, Reading, Vote};
+use tokio::time::{Instant, timeout};
 
 use super::{
     agenda::{Count, NO_CHECKPOINT, Needs, closes},
     build_of,
-    checkpoints::{self, GONE, NewCheckpoint},
-    files::{RootName, pages},
+    checkpoints::GONE,
+    files::RootName,
     losses,
+    tally::Tally,
     turns::Turn,
 };
 use crate::{
@@ -22,41 +30,83 @@ use crate::{
     node::Setback,
 };
 
-/// Sections go to the enclave in requests of about this size. Uploads that are being opened share its socket.
-const REQUEST_BYTES: usize = 256 << 10;
-/// After so many bytes of sections, the chunks that they filled leave the enclave's memory.
-const SPILL_BYTES: usize = 128 << 20;
-
 /// The enclave was given a slot's sections, which match their hashes, and could not count them.
 #[derive(Debug, thiserror::Error)]
 #[error("{why}; if no node ever can, run `tally group give-up {shard} {}`", slot.0)]
 pub(super) struct Uncountable {
-    shard: GroupId,
-    slot: Slot,
-    why: String,
+    pub shard: GroupId,
+    pub slot: Slot,
+    pub why: String,
 }
 
-/// A count that has met an upload. A slot with none costs neither the enclave nor the stores anything.
-struct Tally<'a> {
+/// How far a count has got.
+struct Pass<'a> {
     turn: &'a Turn,
-    state: ShardState,
-    checkpoint: NewCheckpoint<'a>,
-    waiting: Vec<Section>,
-    waiting_bytes: usize,
-    unspilled_bytes: usize,
-    first_uses: BTreeMap<PublicKey, u64>,
-    digests: Vec<Digest>,
+    count: &'a Count,
+    /// Those that it has read to their ends.
+    chains: Vec<(Open, Vote)>,
+    tally: Option<Tally<'a>>,
+}
+
+/// What it takes to count sections. Each stage looks for these anew.
+struct Means {
+    build: Option<Arc<Build>>,
+    secrets: BTreeMap<PublicKey, Result<Found, Setback>>,
+}
+
+/// Every node has said that it lacks `what`, which the slot needs for these keys.
+struct Lack {
+    what: &'static str,
+    keys: Vec<PublicKey>,
 }
 
 /// Reads the slot's chains in the ledger's order, stores the checkpoint, and logs the closes.
 pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
-    let (node, &Count { shard, slot, ref keys, previous, passes_over }) = (&turn.node, count);
-    // No node runs a build that phones refuse, and its slots must close all the same. The chains still have to show that they are empty.
-    let build = match build_of(node, &keys[0]).await {
-        Err(_) if !keys.iter().any(|key| is_in_use(node, key)) => None,
-        build => Some(build?),
+    while !turn.is_due() {
+        match count_leading_chains(turn, count).await {
+            Ok(pass) => {
+                turn.recover();
+                turn.until_due().await;
+                return finish(pass).await;
+            }
+            Err(why) if why.is::<Uncountable>() => return Err(why),
+            // Nothing is late yet, and what is gone may be logged as lost only once the slot is finished.
+            Err(why) => {
+                tracing::debug!(
+                    "it cannot begin slot {} of shard {} early: {why}",
+                    count.slot.0,
+                    count.shard
+                );
+                turn.stand_aside();
+                _ = timeout(turn.node.silence(), turn.until_due()).await;
+                turn.recover();
+            }
+        }
+    }
+    finish(Pass::new(turn, count)).await
+}
+
+async fn count_leading_chains<'a>(turn: &'a Turn, count: &'a Count) -> Result<Pass<'a>, Setback> {
+    let (node, mut pass) = (&turn.node, Pass::new(turn, count));
+    let _room = tokio::select! {
+        biased;
+        room = node.counter.early_counts.acquire() => room?,
+        () = turn.until_due() => return Ok(pass),
     };
-    let _room = node.counter.counts.acquire().await?;
+    let (chains, began) = (node.log.borrow().segments.leading(count.slot), Instant::now());
+    if let Some(Lack { what, .. }) = pass.read(&chains, &Means::find(node, count).await?).await? {
+        return Err(format!("no node has {what}").into());
+    }
+    let (uploads, ms) = (pass.tally.as_ref().map_or(0, Tally::uploads), began.elapsed().as_millis());
+    node.counter.counted_early.fetch_add(uploads, Relaxed);
+    tracing::info!(shard = %count.shard, slot = count.slot.0, uploads, ms, "began to count");
+    Ok(pass)
+}
+
+/// The agenda must show that the slot is finished. Only then are the count's keys all that can have uploads in it.
+async fn finish(mut pass: Pass<'_>) -> Result<(), Setback> {
+    let Pass { turn, count, .. } = pass;
+    let (node, &Count { shard, slot, ref keys, previous, passes_over }) = (&turn.node, count);
     let (asked, began) = (losses::Asked::now(node), Instant::now());
     let chains = match node.log.borrow().segments.contents(slot) {
         Some(Contents::Chains(chains)) => chains,
@@ -64,62 +114,33 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
         None => Vec::new(),
         Some(Contents::Lost) => return Err("the slot is lost".into()),
     };
-    let lost = |keys: &[PublicKey]| closes(keys.iter().map(|key| (*key, slot)), Closing::Lost);
-    let secret_of = |key: &PublicKey| SealingKeyId::of_batches(key, slot.day());
-    let mut secrets = BTreeMap::new();
-    for key in keys {
-        let found = match &build {
-            Some(build) => secure(node, build, secret_of(key)).await,
-            None => Ok(Found::LackedByAll),
-        };
-        secrets.insert(*key, found);
-    }
-
-    let mut tally = None;
-    for (open, seal) in &chains {
-        let mut reading = Reading { segment: open.segment, from: *seal, slot, keys: keys.clone() };
-        while !reading.is_over() {
-            let excerpt = match turn.stores().excerpt(open, &reading).await {
-                Ok(Some(excerpt)) => excerpt,
-                Ok(None) => return losses::log(turn, asked, shard, lost(keys), "a batch").await,
-                Err(why) => {
-                    turn.pause_after(why).await;
-                    continue;
-                }
-            };
-            reading.from = excerpt.rest;
-            for section in excerpt.sections {
-                let key = section.header.key;
-                let secret = secrets.get(&key).ok_or("a store gave another key's section")?;
-                let build = build.as_ref().ok_or("it does not run the build of a key that has uploads")?;
-                match secret {
-                    Ok(Found::Held) => {}
-                    Ok(Found::LackedByAll) => {
-                        return losses::log(turn, asked, shard, lost(&[key]), "a key").await;
-                    }
-                    Err(why) => return Err(why.to_string().into()),
-                }
-                let tally = match &mut tally {
-                    Some(tally) => tally,
-                    None => tally.insert(Tally::begin(turn, build, count, &key).await?),
-                };
-                tally.add(section).await?;
-            }
+    let means = loop {
+        match Means::find(node, count).await {
+            Ok(means) => break means,
+            Err(why) => turn.pause_after(why).await,
         }
+    };
+    let _room = node.counter.counts.acquire().await?;
+    if !pass.can_go_on(&chains, &means).await {
+        tracing::info!(%shard, slot = slot.0, "it begins its count again");
+        pass = Pass::new(turn, count);
     }
-
+    if let Some(Lack { what, keys }) = pass.read(&chains[pass.chains.len()..], &means).await? {
+        let lost = closes(keys.into_iter().map(|key| (key, slot)), Closing::Lost);
+        return losses::log(turn, asked, shard, lost, what).await;
+    }
     // Even with no uploads, its close must name a root that earlier releases refuse to build on.
-    if passes_over && tally.is_none() {
-        let key = keys.iter().find(|key| matches!(secrets[*key], Ok(Found::Held)));
-        let (build, key) = build.as_ref().zip(key).ok_or("no node gives its keys")?;
-        tally = Some(Tally::begin(turn, build, count, key).await?);
+    if passes_over && pass.tally.is_none() {
+        let key = keys.iter().find(|key| means.holds(key));
+        let (build, key) = means.build.as_ref().zip(key).ok_or("no node gives its keys")?;
+        pass.tally = Some(Tally::begin(turn, build, count, key).await?);
     }
-    let (mark, first_uses, distinct) = match tally {
+    let (mark, first_uses, distinct) = match pass.tally {
         Some(tally) => tally.finish(keys).await?,
         None => (repeated_mark(turn, previous, &keys[0]).await?, BTreeMap::new(), 0),
     };
     let close = |key: &PublicKey| -> Vec<Close> {
-        let closing = match secrets[key] {
+        let closing = match means.secrets[key] {
             // Phones then know to give up what they have sealed to it.
             Ok(Found::LackedByAll) => Closing::Unused,
             _ => Closing::Frozen { mark, uploads: first_uses.get(key).copied().unwrap_or(0) },
@@ -137,6 +158,84 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     Ok(())
 }
 
+impl<'a> Pass<'a> {
+    fn new(turn: &'a Turn, count: &'a Count) -> Self {
+        Self { turn, count, chains: Vec::new(), tally: None }
+    }
+
+    /// Whether it has done just what a count of `chains` would do first.
+    async fn can_go_on(&self, chains: &[(Open, Vote)], means: &Means) -> bool {
+        chains.starts_with(&self.chains)
+            && match &self.tally {
+                Some(tally) => tally.can_go_on(|key| means.holds(key)).await,
+                None => true,
+            }
+    }
+
+    /// Counts the shard's sections in more `chains`. Unless this gives `Ok(None)`, the pass must be dropped.
+    async fn read(&mut self, chains: &[(Open, Vote)], means: &Means) -> Result<Option<Lack>, Setback> {
+        let (turn, count @ Count { slot, keys, .. }) = (self.turn, self.count);
+        for (open, seal) in chains {
+            let mut reading = Reading { segment: open.segment, from: *seal, slot: *slot, keys: keys.clone() };
+            while !reading.is_over() {
+                let excerpt = match turn.stores().excerpt(open, &reading).await {
+                    Ok(Some(excerpt)) => excerpt,
+                    Ok(None) => return Ok(Some(Lack { what: "a batch", keys: reading.keys })),
+                    Err(why) => {
+                        turn.pause_after(why).await;
+                        continue;
+                    }
+                };
+                reading.from = excerpt.rest;
+                for section in excerpt.sections {
+                    let key = section.header.key;
+                    let build =
+                        means.build.as_ref().ok_or("it does not run the build of a key that has uploads")?;
+                    match means.secrets.get(&key).ok_or("a store gave another key's section")? {
+                        Ok(Found::Held) => {}
+                        Ok(Found::LackedByAll) => return Ok(Some(Lack { what: "a key", keys: vec![key] })),
+                        Err(why) => return Err(why.to_string().into()),
+                    }
+                    let tally = match &mut self.tally {
+                        Some(tally) => tally,
+                        None => self.tally.insert(Tally::begin(turn, build, count, &key).await?),
+                    };
+                    tally.add(section).await?;
+                }
+            }
+            self.chains.push((open.clone(), *seal));
+        }
+        if let Some(tally) = &mut self.tally {
+            tally.count_waiting().await?;
+        }
+        Ok(None)
+    }
+}
+
+impl Means {
+    /// Call it after reading the chains from the log. The enclave then knows every offer that their sections name.
+    async fn find(node: &Node, Count { slot, keys, .. }: &Count) -> Result<Self, Setback> {
+        // No node runs a build that phones refuse, and its slots must close all the same. The chains still have to show that they are empty.
+        let build = match build_of(node, &keys[0]).await {
+            Err(_) if !keys.iter().any(|key| is_in_use(node, key)) => None,
+            build => Some(build?),
+        };
+        let mut secrets = BTreeMap::new();
+        for key in keys {
+            let found = match &build {
+                Some(build) => secure(node, build, SealingKeyId::of_batches(key, slot.day())).await,
+                None => Ok(Found::LackedByAll),
+            };
+            secrets.insert(*key, found);
+        }
+        Ok(Self { build, secrets })
+    }
+
+    fn holds(&self, key: &PublicKey) -> bool {
+        matches!(self.secrets[key], Ok(Found::Held))
+    }
+}
+
 fn is_in_use(node: &Node, key: &PublicKey) -> bool {
     let (configuration, log) = (node.configuration.borrow().clone(), node.log.borrow());
     log.catalog
@@ -148,90 +247,4 @@ fn is_in_use(node: &Node, key: &PublicKey) -> bool {
 async fn repeated_mark(turn: &Turn, previous: Option<RootName>, key: &PublicKey) -> Result<Hash, Setback> {
     let Some(root) = previous else { return Ok(NO_CHECKPOINT) };
     Ok(losses::is_whole(turn, root, Needs::OF_A_COUNT, key).await?.then_some(root.mark).ok_or(GONE)?)
-}
-
-impl<'a> Tally<'a> {
-    /// The checkpoint is sealed under the secret of `key`, which has uploads, and so is known to be held.
-    async fn begin(
-        turn: &'a Turn,
-        build: &Arc<Build>,
-        count: &Count,
-        key: &PublicKey,
-    ) -> Result<Self, Setback> {
-        if count.passes_over {
-            let too_old = "an earlier slot of its day is open, and its build cannot pass over one";
-            build.enclave.call::<u8>(Request::DescribeRoots).await.or(Err(too_old))?;
-        }
-        let secret = SealingKeyId::of_checkpoints(key, count.slot.day());
-        let root = match count.previous {
-            Some(name) => Some(checkpoints::root(turn.stores(), name).await?.ok_or(GONE)?),
-            None => None,
-        };
-        let state = match &root {
-            Some(root) => {
-                let state = checkpoints::load(turn.stores(), build, root).await?;
-                checkpoints::index(turn.stores(), &state, root).await?;
-                state
-            }
-            None => ShardState::empty(&build.enclave).await?,
-        };
-        let mut checkpoint = NewCheckpoint::new(turn, count.shard, count.slot, secret, root.as_deref());
-        checkpoint.is_unordered |= count.passes_over;
-        Ok(Self {
-            turn,
-            state,
-            checkpoint,
-            waiting: Vec::new(),
-            waiting_bytes: 0,
-            unspilled_bytes: 0,
-            first_uses: BTreeMap::new(),
-            digests: Vec::new(),
-        })
-    }
-
-    async fn add(&mut self, section: Section) -> Result<(), Setback> {
-        self.waiting_bytes += section.sealed.len();
-        self.waiting.push(section);
-        if self.waiting_bytes >= REQUEST_BYTES {
-            self.count_waiting().await?;
-        }
-        if self.unspilled_bytes >= SPILL_BYTES {
-            self.unspilled_bytes = 0;
-            self.checkpoint.spill(&self.state).await?;
-        }
-        Ok(())
-    }
-
-    async fn count_waiting(&mut self) -> Result<(), Setback> {
-        self.unspilled_bytes += std::mem::take(&mut self.waiting_bytes);
-        let waiting = std::mem::take(&mut self.waiting);
-        for sections in Vec::from_iter(waiting.chunk_by(|a, b| a.header.key == b.header.key)) {
-            let sealed = sections.iter().map(|it| (it.header, it.sealed.clone())).collect();
-            let counting = self.turn.while_counting(&self.state.enclave, self.state.count(sealed));
-            let uses = counting.await.map_err(|why| self.uncountable(why))?;
-            let listed: usize = sections.iter().map(|it| it.digests.len()).sum();
-            // Each digest stands for a receipt that may have left.
-            if uses.first + uses.repeats != listed as u64 {
-                return Err(self.uncountable(format!(
-                    "its batches list {listed} uploads, and the enclave found {uses:?}"
-                )));
-            }
-            *self.first_uses.entry(sections[0].header.key).or_default() += uses.first;
-            self.digests.extend(sections.iter().flat_map(|it| &it.digests));
-        }
-        Ok(())
-    }
-
-    /// A mended program might count it yet, so only a person gives it up.
-    fn uncountable(&self, why: impl Display) -> Setback {
-        Uncountable { shard: self.checkpoint.shard, slot: self.checkpoint.slot, why: why.to_string() }.into()
-    }
-
-    /// Returns the checkpoint's mark, how many uploads each key counted, and how many different ones there were.
-    async fn finish(mut self, keys: &[PublicKey]) -> Result<(Hash, BTreeMap<PublicKey, u64>, u64), Setback> {
-        self.count_waiting().await?;
-        let pages = spawn_blocking(move || pages(self.digests)).await?;
-        let distinct = pages.iter().map(|(_, page)| (page.len() / size_of::<Digest>()) as u64).sum();
-        Ok((self.checkpoint.finish(&self.state, keys, pages).await?, self.first_uses, distinct))
-    }
 }

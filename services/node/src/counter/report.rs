@@ -82,6 +82,12 @@ impl Counter {
         metrics.gauge("disk_full", "1 while its store takes no new batches.", (free < reserve_bytes).into());
         metrics.describe("repairs_total", "counter", "Batches and files that it copied from its triple.");
         metrics.sample("repairs_total", self.copies.load(Relaxed));
+        metrics.describe(
+            "counted_early_total",
+            "counter",
+            "Uploads that it counted before their slots were finished.",
+        );
+        metrics.sample("counted_early_total", self.counted_early.load(Relaxed));
         let help = "Uploads that its counts left out, since another with their token had counted that day.";
         metrics.describe("second_uploads_total", "counter", help);
         metrics.sample("second_uploads_total", self.second_uploads.total());

@@ -252,6 +252,20 @@ impl Turn {
         self.has_warned.store(false, Relaxed);
     }
 
+    /// Lets the next in rank begin, without calling that a failure.
+    pub fn stand_aside(&self) {
+        *lock(&self.progress) = Progress::Waiting;
+    }
+
+    /// Whether the task may log its result yet.
+    pub fn is_due(&self) -> bool {
+        self.node.counter.agenda().is_due(&self.task)
+    }
+
+    pub async fn until_due(&self) {
+        _ = self.node.counter.agenda.subscribe().wait_for(|agenda| agenda.is_due(&self.task)).await;
+    }
+
     async fn take(self: Arc<Self>) {
         if self.is_stuck.load(Relaxed) {
             self.pause().await;

@@ -18,7 +18,31 @@ fn a_slot_waits_for_the_floor_and_for_every_segment_that_could_hold_it() {
     world.seal(&early, Some(1));
     assert_eq!(world.tasks(), [count(0, &[1], None)]);
     world.close(1, hours(0, 1), frozen(7));
-    assert_eq!(world.tasks(), []);
+    assert_eq!(world.due_tasks(), []);
+}
+
+#[test]
+fn a_count_begins_once_the_slot_before_is_closed_and_is_the_same_task_when_its_own_is_finished() {
+    let mut world = World::new(&[]);
+    let (first, second) = (world.open(0), world.open(1));
+    world.seal(&first, Some(1));
+    // This key is offered only for later hours, so each hour brings a close that needs no count.
+    world.offer(2, SHARD, BUILDS[0], 5);
+    world.pass(1);
+    world.close(2, hours(0, 1), frozen(0));
+    assert_eq!(world.tasks(), [count(0, &[1], None)]);
+    world.close(1, hours(0, 1), frozen(7));
+    let early = count(1, &[1], Some(7));
+    // There is no check either, which could log a loss.
+    assert_eq!((world.agenda().tasks.clone(), world.due_tasks()), (vec![early.clone()], vec![]));
+    assert_eq!(world.agenda().all_counted_below(), hour(1));
+    world.seal(&second, Some(1));
+    world.pass(2);
+    let empty = Close { key: key(2), slots: hours(1, 2), closing: frozen(0) };
+    assert_eq!(world.due_tasks(), [Task::Close(SHARD, vec![empty]), early.clone()]);
+    assert!(
+        [count(1, &[1, 2], Some(7)), count(1, &[1], Some(8))].iter().all(|other| other.id() != early.id())
+    );
 }
 
 #[test]

@@ -121,6 +121,12 @@ impl World {
         self.agenda().tasks.iter().filter(|task| !matches!(task, Task::Check(_))).cloned().collect()
     }
 
+    /// Those of them that may log their results.
+    pub fn due_tasks(&mut self) -> Vec<Task> {
+        let agenda = self.agenda();
+        self.tasks().into_iter().filter(|task| agenda.is_due(task)).collect()
+    }
+
     fn record(&mut self, record: Record) {
         assert!(self.segments.apply(&record, Slot::at(self.catalog.position().time())));
     }
