@@ -41,7 +41,8 @@ pub use judgement::{Finding, Judgement, Promise};
 /// An error means that it could not be read, or is no history: it uses a name that it never defined, say. That
 /// is the recorder's fault. Whatever the system did wrong is in the [`Judgement`].
 pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judgement> {
-    let evidence = Evidence::gather(events)?;
+    let mut evidence = Evidence::gather(events)?;
+    tokens::put_in_the_ledgers_order(&mut evidence);
     let ledger = Ledger::new(&evidence)?;
     let mut findings = Findings::new(&evidence.faults);
     let losses = Losses::new(&evidence);

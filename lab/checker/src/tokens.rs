@@ -4,10 +4,62 @@ use std::collections::{BTreeMap, HashMap};
 
 use crate::{
     evidence::{Evidence, Upload},
+    fates::is_serial,
     findings::{Check, Findings, Span},
-    history::{BadToken, SLOTS_PER_DAY},
+    history::{BadToken, Reply, SLOTS_PER_DAY},
     losses::Losses,
 };
+
+/// A shard counts later slots past one that it cannot count yet. If the ledger shows that, a token's first use is the one that
+/// it met first, and all others must not count.
+pub fn put_in_the_ledgers_order(evidence: &mut Evidence) {
+    let (losses, uploads) = (Losses::new(evidence), &evidence.uploads);
+    let counted_at = |upload: &Upload| {
+        let (public, closes) = (&evidence.keys[&upload.key].public, losses.closes());
+        let first =
+            closes.iter().position(|close| close.public == public && close.slots.contains(upload.slot));
+        first.filter(|place| closes[*place].closing == "frozen")
+    };
+    let mut later_uses = BTreeMap::<usize, Vec<usize>>::new();
+    for (place, upload) in uploads.iter().enumerate() {
+        if let Some(first) = upload.spent_by.filter(|_| first_use_at_its_shard(evidence, upload).is_some()) {
+            later_uses.entry(first).or_default().push(place);
+        }
+    }
+    let mut changes = Vec::new();
+    for (first, later) in later_uses {
+        let overtakes = |upload: &Upload| {
+            let closes = counted_at(upload).zip(counted_at(&uploads[first]));
+            (upload.key == uploads[first].key && upload.slot > uploads[first].slot)
+                && closes.is_some_and(|(ours, theirs)| ours < theirs)
+                && (upload.saved || upload.may_have_arrived && is_listed(evidence, upload))
+        };
+        let overtaking = later.iter().copied().filter(|place| overtakes(&uploads[*place]));
+        if let Some(met_first) = overtaking.min_by_key(|place| counted_at(&uploads[*place])) {
+            let mut others =
+                Vec::from_iter(later.into_iter().chain([first]).filter(|place| *place != met_first));
+            // One of the same slot is tied with it, and must come last.
+            others.sort_by_key(|place| uploads[*place].slot == uploads[met_first].slot);
+            changes.push((first, met_first, others));
+        }
+    }
+    for (first, met_first, others) in changes {
+        let uploads = &mut evidence.uploads;
+        (uploads[first].reused_by, uploads[met_first].bad_token, uploads[met_first].spent_by) =
+            (None, None, None);
+        for other in others {
+            (uploads[other].bad_token, uploads[other].spent_by) = (Some(BadToken::Spent), Some(met_first));
+            uploads[met_first].reused_by = Some(other);
+        }
+    }
+}
+
+/// Whether a release of the job by serial number has it.
+fn is_listed(evidence: &Evidence, upload: &Upload) -> bool {
+    evidence.asked.iter().filter(|asked| is_serial(&evidence.jobs[&asked.job])).any(|asked| {
+        matches!(&asked.reply, Reply::Released(it) if evidence.numbers[it].rows.iter().any(|row| row.0 == upload.serial))
+    })
+}
 
 pub fn judge(evidence: &Evidence, losses: &Losses, findings: &mut Findings) {
     for upload in evidence.uploads.iter().filter(|upload| upload.attempts > 0) {

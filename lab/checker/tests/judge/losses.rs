@@ -431,6 +431,21 @@ fn a_shard_counts_a_token_again_exactly_if_lost_disks_took_it_from_that_count() 
 }
 
 #[test]
+fn of_a_tokens_two_uses_just_the_one_whose_slot_was_closed_first_counts() {
+    let (earlier, later) = (("frozen", 0, 7), ("frozen", 7, 13));
+    for (closes, right) in [([earlier, later], [true, false]), ([later, earlier], [false, true])] {
+        for counted @ [first, second] in [[true, false], [false, true], [true, true], [false, false]] {
+            let mut run = Run::clean();
+            spend_twice(&mut run, 5 * HOUR_MS, &closes, second);
+            run.rows(SERIAL, 0).retain(|(serial, _)| first || *serial != STUFFED);
+            let checks = ["acknowledged-counted", "bad-tokens-refused"];
+            let is_right = !broken(&run.judge(), |_| true).iter().any(|check| checks.contains(check));
+            assert_eq!(is_right, counted == right, "{closes:?}, {counted:?}");
+        }
+    }
+}
+
+#[test]
 fn disks_that_were_lost_before_a_tokens_slot_began_do_not_excuse_its_second_use() {
     let mut run = Run::clean();
     run.fault(10, "wipe-disk", true);

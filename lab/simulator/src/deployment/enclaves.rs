@@ -116,6 +116,14 @@ impl Tap {
     fn hear(&self, work: &mut Work, lane: u32, message: &[u8]) {
         let outcome = match decode(message) {
             Ok(Reply::Ask(_)) if work.requests.get(&lane).is_some_and(Option::is_some) => return,
+            Ok(Reply::Done(Err(why))) => {
+                // That would be taken for a slot that cannot be counted.
+                assert!(
+                    !why.to_string().contains("lacks a section's offer"),
+                    "a count has outrun its enclave's log"
+                );
+                None
+            }
             Ok(Reply::Done(outcome)) => outcome.ok(),
             _ => None,
         };
