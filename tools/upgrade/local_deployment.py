@@ -29,8 +29,8 @@ def released(commit: str) -> tuple[Path, Path]:
     return target / "release/tally", target / "sdk/python"
 
 
-def eventually(attempt: Callable[[], T]) -> T:
-    deadline = time.monotonic() + PATIENCE_S
+def eventually(attempt: Callable[[], T], patience_s: int = PATIENCE_S) -> T:
+    deadline = time.monotonic() + patience_s
     while True:
         try:
             return attempt()
@@ -72,8 +72,8 @@ class LocalDeployment:
         demand(command.wait() == 0, f"tally {line}: {errors.read_text()}{output.read_text(errors='replace')}")
         return output.read_bytes()
 
-    def insist(self, line: str) -> bytes:
-        return eventually(lambda: self.tally(line))
+    def insist(self, line: str, patience_s: int = PATIENCE_S) -> bytes:
+        return eventually(lambda: self.tally(line), patience_s)
 
     def machines(self) -> list[str]:
         topology = tomllib.loads((self.folder / "tally-local/admin/topology.toml").read_text())

@@ -130,9 +130,9 @@ fn a_partial_comes_only_from_the_checkpoint_that_the_last_close_names() {
 fn a_slot_that_is_counted_last_is_in_its_own_release_and_in_a_longer_one() {
     for cohorts in [DENSE, SPARSE] {
         let (mut world, node, job) = collecting(job(cohorts));
-        let mut stored = Vec::<Stored>::new();
+        let mut stored = Vec::new();
+        node.begin(1);
         for number in [0, 2, 3, 1] {
-            stored.last().map_or_else(|| node.begin(1), |last| node.load(1, last).unwrap());
             node.count(1, &node.sections(&uploads(&world, number)[number as usize..])).unwrap();
             stored.push(node.checkpoint(1, &[number]).unwrap());
             node.log_close(&mut world, number, &stored[stored.len() - 1], 10 - u64::from(number));
