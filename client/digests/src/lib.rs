@@ -13,7 +13,7 @@ use tlog::Hash;
 
 pub use self::{
     inquiry::{Answer, Inquiry, MAX_ANSWER_BYTES, PATH},
-    list::{List, Proof},
+    list::{Index, Indexer, List, Proof},
 };
 
 /// A slot's list is kept until the end of this many days after its own.

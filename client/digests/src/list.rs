@@ -9,12 +9,28 @@ use crate::Digest;
 /// On average. A bucket then takes about as many bytes as its way to the root.
 const DIGESTS_PER_BUCKET: usize = 32;
 
+/// An [`Index`] keeps one hash for so many buckets. As that is a power of two, they are a whole subtree, or the tree's end.
+const BUCKETS_PER_SUBTREE: u64 = 1024;
+
 /// It has every upload that one key counted in one closed slot.
 pub struct List {
     /// In order, each once.
     digests: Vec<Digest>,
-    tree: Tree,
+    index: Index,
+}
+
+/// The top of a list's tree, at 64 bytes for about 32,000 digests. With one subtree's digests, it makes any proof in that subtree.
+pub struct Index {
+    subtrees: Tree,
     summary: Summary,
+}
+
+/// Makes an [`Index`] from a list that comes a piece at a time.
+pub struct Indexer {
+    buckets: u32,
+    subtrees: Tree,
+    /// Those of the subtree that is not whole yet.
+    digests: Vec<Digest>,
 }
 
 /// What the ledger is told of a list.
@@ -39,20 +55,68 @@ impl List {
     pub fn new(mut digests: Vec<Digest>, uploads: u64) -> Self {
         digests.sort_unstable_by_key(|digest| u128::from_be_bytes(digest.0));
         digests.dedup();
-        let (buckets, mut tree) = ((digests.len() / DIGESTS_PER_BUCKET + 1) as u32, Tree::default());
-        (0..buckets).for_each(|place| tree.push(leaf(bucket(&digests, place.into(), buckets))));
-        let root = tree.root(tree.size()).expect("a tree has its own size");
-        Self { summary: Summary { is_exact: digests.len() as u64 == uploads, buckets, root }, digests, tree }
+        let mut indexer = Indexer::new(digests.len());
+        indexer.push(digests.iter().copied());
+        Self { index: indexer.finish(digests.len() as u64 == uploads), digests }
     }
 
     /// For any digest with this `prefix`, listed or not.
     pub fn prove(&self, prefix: u32) -> Proof {
-        let place = place_of(prefix, self.summary.buckets);
-        Proof {
-            summary: self.summary,
-            bucket: bucket(&self.digests, place, self.summary.buckets).to_vec(),
-            path: self.tree.inclusion(place, self.tree.size()).expect("every prefix has a bucket"),
+        self.index.prove(prefix, &self.digests).expect("the index is of these digests")
+    }
+}
+
+impl Indexer {
+    /// For a list of so many digests.
+    pub fn new(length: usize) -> Self {
+        Self {
+            buckets: (length / DIGESTS_PER_BUCKET + 1) as u32,
+            subtrees: Tree::default(),
+            digests: Vec::new(),
         }
+    }
+
+    /// Takes the list's next digests, which are in order, each once.
+    pub fn push(&mut self, digests: impl IntoIterator<Item = Digest>) {
+        self.digests.extend(digests);
+        if let Some(last) = self.digests.last() {
+            let open = subtree_of(last.prefix(), self.buckets);
+            self.hash_subtrees_below(open);
+            self.digests
+                .drain(..self.digests.partition_point(|it| subtree_of(it.prefix(), self.buckets) < open));
+        }
+    }
+
+    /// `is_exact` says whether each of its uploads was told `saved`.
+    pub fn finish(mut self, is_exact: bool) -> Index {
+        self.hash_subtrees_below(u64::from(self.buckets).div_ceil(BUCKETS_PER_SUBTREE));
+        Index {
+            summary: Summary { is_exact, buckets: self.buckets, root: root(&self.subtrees) },
+            subtrees: self.subtrees,
+        }
+    }
+
+    fn hash_subtrees_below(&mut self, end: u64) {
+        for number in self.subtrees.size()..end {
+            self.subtrees.push(root(&subtree(&self.digests, number, self.buckets)));
+        }
+    }
+}
+
+impl Index {
+    /// The number of the subtree in which digests with this `prefix` belong. It never falls as the prefix grows.
+    pub fn subtree_of(&self, prefix: u32) -> u64 {
+        subtree_of(prefix, self.summary.buckets)
+    }
+
+    /// For any digest with this `prefix`. There is none unless the `sorted` digests include just the list's in that subtree.
+    pub fn prove(&self, prefix: u32, sorted: &[Digest]) -> Option<Proof> {
+        let (summary, number) = (self.summary, self.subtree_of(prefix));
+        let (place, subtree) = (place_of(prefix, summary.buckets), subtree(sorted, number, summary.buckets));
+        let mut path = subtree.inclusion(place % BUCKETS_PER_SUBTREE, subtree.size())?;
+        path.extend(self.subtrees.inclusion(number, self.subtrees.size())?);
+        let bucket = bucket(sorted, place, summary.buckets).to_vec();
+        (self.subtrees.leaf(number) == Some(root(&subtree))).then_some(Proof { summary, bucket, path })
     }
 }
 
@@ -77,6 +141,19 @@ impl Proof {
 
 fn place_of(prefix: u32, buckets: u32) -> u64 {
     (u64::from(prefix) * u64::from(buckets)) >> u32::BITS
+}
+
+fn subtree_of(prefix: u32, buckets: u32) -> u64 {
+    place_of(prefix, buckets) / BUCKETS_PER_SUBTREE
+}
+
+fn subtree(sorted: &[Digest], number: u64, buckets: u32) -> Tree {
+    let places = (number * BUCKETS_PER_SUBTREE..buckets.into()).take(BUCKETS_PER_SUBTREE as usize);
+    places.map(|place| leaf(bucket(sorted, place, buckets))).collect()
+}
+
+fn root(tree: &Tree) -> Hash {
+    tree.root(tree.size()).expect("a tree has its own size")
 }
 
 fn bucket(sorted: &[Digest], place: u64, buckets: u32) -> &[Digest] {
@@ -106,6 +183,32 @@ mod tests {
                 let verdict = if number < length { Verdict::Saved } else { Verdict::Refused };
                 assert_eq!(list.prove(digest.prefix()).verdict(digest), Some(verdict));
             }
+        }
+    }
+
+    /// Phones in the field and logged entries rely on these bytes.
+    #[test]
+    fn an_index_gives_the_proofs_of_one_tree_over_all_buckets() {
+        // The last is so uneven that whole subtrees are empty.
+        for (length, shift) in
+            [(32_735, 0), (32_736, 0), (32_768, 0), (65_504, 0), (170_000, 0), (170_000, 1)]
+        {
+            let crowded = |Digest(bytes)| Digest((u128::from_be_bytes(bytes) >> shift).to_be_bytes());
+            let mut sorted = Vec::from_iter((0..length).map(digest).map(crowded));
+            sorted.sort();
+            let buckets = (sorted.len() / 32 + 1) as u32;
+            let tree =
+                Tree::from_iter((0..buckets.into()).map(|place| leaf(bucket(&sorted, place, buckets))));
+            let mut indexer = Indexer::new(sorted.len());
+            sorted.chunks(50_000).for_each(|page| indexer.push(page.iter().copied()));
+            let index = indexer.finish(true);
+            for prefix in (0..=u32::MAX).step_by(u32::MAX as usize / 15) {
+                let place = place_of(prefix, buckets);
+                let path = tree.inclusion(place, tree.size()).unwrap();
+                let expected = (true, buckets, root(&tree), bucket(&sorted, place, buckets), path);
+                assert_eq!(encode(&index.prove(prefix, &sorted).unwrap()), encode(&expected));
+            }
+            assert!(index.prove(0, &sorted[1..]).is_none());
         }
     }
 

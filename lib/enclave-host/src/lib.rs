@@ -6,6 +6,7 @@ mod enclave;
 mod endorsements;
 mod inquiries;
 mod keyring;
+mod lists;
 pub mod peers;
 pub mod preparing;
 mod rounds;
@@ -15,6 +16,7 @@ pub use enclave::{Call, Enclave, Step, is_refusal, is_unknown_request, out_of_tu
 pub use endorsements::Chip;
 pub use inquiries::{Archive, Inquiries};
 pub use keyring::{KeyName, KeyringFile};
+pub use lists::{Lists, Pages};
 pub use rounds::{Rounds, read_batch};
 pub use shard_state::{Checkpoint, ShardState};
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use enclave_host::Archive;
-use protocol::{Catalog, Closing, GroupId, PublicKey, Slot};
+use enclave_host::{Archive, Pages};
+use protocol::{Catalog, Closing, GroupId, Hash, PublicKey, Slot};
 use segment::Digest;
 
 use super::{
@@ -52,24 +52,35 @@ impl Archive for Node {
         Ok(read(&self.log.borrow().catalog))
     }
 
-    async fn digests(
-        &self,
-        key: PublicKey,
-        slot: Slot,
-        _: u64,
-    ) -> Result<Option<(Vec<Digest>, u64)>, Setback> {
+    async fn pages(&self, key: PublicKey, slot: Slot) -> Result<Option<impl Pages>, Setback> {
         let stores = Stores { node: self, timeout: TIMEOUT };
         let Some(name) = self.read_log(|log| root_at(log, log.key(&key)?.0, slot))? else { return Ok(None) };
         let root = checkpoints::root(stores, name).await?;
         let Some(root) = root.filter(|root| root.slot == slot) else { return Ok(None) };
-        let mut digests = Vec::new();
-        for part in root.parts.iter().filter(|part| matches!(part.kind, Kind::Digests(_))) {
-            let Some(page) = stores.get(name.shard, &part.file(name.shard)).await? else { return Ok(None) };
-            digests.extend(page.as_chunks().0.iter().copied().map(Digest));
-        }
-        // The close's number leaves out tokens' second uses, and the uploads to the shard's other keys.
-        let saved = digests.len() as u64;
-        Ok(Some((digests, saved)))
+        let page =
+            |part: &Part| if let Kind::Digests(first) = part.kind { Some((first, *part)) } else { None };
+        Ok(Some(StoredList { stores, name, pages: root.parts.iter().filter_map(page).collect() }))
+    }
+}
+
+/// The digests that one root names.
+struct StoredList<'a> {
+    stores: Stores<'a>,
+    name: RootName,
+    pages: Vec<(Digest, Part)>,
+}
+
+impl Pages for StoredList<'_> {
+    fn name(&self) -> Hash {
+        self.name.mark
+    }
+
+    fn firsts(&self) -> Vec<Digest> {
+        self.pages.iter().map(|(first, _)| *first).collect()
+    }
+
+    async fn read(&self, number: usize) -> Result<Option<Bytes>, Setback> {
+        page(self.stores, self.name.shard, self.pages[number].1).await
     }
 }
 
