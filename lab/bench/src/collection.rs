@@ -173,9 +173,19 @@ impl Collection {
 
     /// Waits until the ledger shows `what`.
     pub async fn until(&self, what: &str, holds: impl FnMut(&Catalog) -> bool) -> Result<()> {
+        self.until_within(PATIENCE, what, holds).await
+    }
+
+    /// The same, for something that may take up to `limit`.
+    pub async fn until_within(
+        &self,
+        limit: Duration,
+        what: &str,
+        holds: impl FnMut(&Catalog) -> bool,
+    ) -> Result<()> {
         let mut catalog = self.catalog.clone();
-        let shown = timeout(PATIENCE, catalog.wait_for(holds)).await.map(drop);
-        shown.with_context(|| format!("the ledger did not show {what} within {PATIENCE:?}"))
+        let shown = timeout(limit, catalog.wait_for(holds)).await.map(drop);
+        shown.with_context(|| format!("the ledger did not show {what} within {limit:?}"))
     }
 }
 

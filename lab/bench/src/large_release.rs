@@ -133,19 +133,19 @@ pub async fn large_release(scenario: &Scenario, rate: f64, progress: &ProgressBa
 }
 
 /// Lets the day's first `hours` and their grace go by, and returns when the ledger showed them closed.
-async fn close(stage: &Stage, hours: u32) -> Result<Instant> {
+pub(crate) async fn close(stage: &Stage, hours: u32) -> Result<Instant> {
     let last = stage.slots.start.plus(hours - 1);
     stage.jump_to(last.plus(2))?;
     let is_closed = |catalog: &Catalog| {
         let keys = catalog.current_offer(last).map(|offer| offer.keys()).unwrap_or_default();
         keys.iter().all(|key| catalog.closing(&key.public, last).is_some())
     };
-    stage.until("the slots closed", is_closed).await?;
+    stage.until_within(GIVE_UP_AFTER, "the slots closed", is_closed).await?;
     Ok(Instant::now())
 }
 
 /// Returns when it had read every release, of the small jobs or else the large one, that ends after so many `hours`.
-async fn released(stage: &Stage, hours: u32, is_small: bool) -> Result<Instant> {
+pub(crate) async fn released(stage: &Stage, hours: u32, is_small: bool) -> Result<Instant> {
     let (began, api) = (Instant::now(), stage.deployment.api(front::api::Role::Reader)?);
     let due = stage.schedule().filter(|(_, release)| release.slots.end == stage.slots.start.plus(hours));
     for (job, release) in due.filter(|(job, _)| job.is_small() == is_small) {

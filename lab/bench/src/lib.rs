@@ -7,6 +7,7 @@
 //! With tokens on, each upload carries one from the `mint`, and the real issuer serves the fetches (`issuing`).
 //! [`day()`] sends a whole fleet's day through the example jobs.
 //! [`large_release()`] times the release of a large job while check-ins go on.
+//! [`peak_hour()`] times the counting of the day's busiest hour.
 //! [`reads()`] has phones read the ledger through nginx.
 //! An [`Agreement`] offers the same load from several machines, to a deployment on others.
 
@@ -24,6 +25,7 @@ mod mint;
 mod nginx;
 mod overload;
 mod pairs;
+mod peak_hour;
 mod preload;
 mod reads;
 mod report;
@@ -47,6 +49,7 @@ pub use floor::Floor;
 pub use large_release::{LargeRelease, large_release};
 pub use overload::{Overload, overload};
 pub use pairs::{Pairs, pairs};
+pub use peak_hour::{PeakHour, peak_hour};
 pub use reads::{Reads, reads};
 pub use report::{Measured, Trial};
 pub use scenario::{Fault, Keys, Mode, Relay, Scenario};

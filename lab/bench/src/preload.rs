@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
 use protocol::{
     Slots, Verdict, decode, encode,
-    service::{BEGUN_HEADER, Batch, GROUP_HEADER, Outcome, UPLOADS_PATH},
+    service::{Batch, Outcome, UPLOADS_PATH},
 };
 use transport::{Client, Method, Party, Replicas};
 
@@ -18,73 +18,49 @@ use crate::{
     Scenario,
     collection::{PATIENCE, patiently},
     cores::run_on,
-    large_release::FILLED_HOURS,
     stage::Stage,
     tally::Tally,
     traffic::{Sealed, Traffic},
 };
 
-const BATCH: u64 = 500;
+pub(crate) const BATCH: u64 = 500;
 
-struct Filling<'a> {
-    stage: &'a Stage,
-    scenario: &'a Scenario,
-    workload: &'a Arc<Workload>,
-    tally: Tally,
-}
-
-/// Sends what `scenario` wants in the aggregators before its load begins, and returns the tally of that.
+/// Sends `uploads`, rounded up to whole batches and spread evenly over `slots`, and returns their tally.
 pub(crate) async fn preload(
     stage: &Stage,
     scenario: &Scenario,
     workload: &Arc<Workload>,
+    (slots, uploads): (Slots, u64),
     progress: &ProgressBar,
 ) -> Result<Tally> {
-    let mut filling = Filling { stage, scenario, workload, tally: Tally::default() };
-    filling.send(scenario.ids.div_ceil(BATCH), progress).await?;
-    Ok(filling.tally)
-}
-
-impl Filling<'_> {
-    /// Sends `batches`, spread evenly over the slots that are to be filled.
-    async fn send(&mut self, batches: u64, progress: &ProgressBar) -> Result<()> {
-        let Self { stage, scenario, workload, .. } = *self;
-        let slots =
-            if scenario.large_job { Slots::starting(stage.slots.start, FILLED_HOURS) } else { stage.slots };
-        ensure!(batches == 0 || scenario.groups == 1, "slots can be filled beforehand only with one group");
-        let (trust, token) = (stage.deployment.trust()?, stage.deployment.operator_token()?);
-        let mut addresses: Vec<_> =
-            stage.cluster.with_role(Role::Aggregator).map(|p| p.node().address(Service::Main)).collect();
-        // Two senders share each core, so that one seals while the other waits for its receipts.
-        let cores = scenario.cores.phones.repeat(2);
-        let senders = cores.iter().zip(0..batches).map(|(core, first)| {
-            addresses.rotate_left(1);
-            let group = Replicas::new(
-                Client::holding(token.shown_to(Party::Aggregator))
-                    .with_header(GROUP_HEADER, 0)
-                    .with_header(BEGUN_HEADER, slots.end.0),
-                addresses.clone(),
-            );
-            let (workload, catalog, progress) = (workload.clone(), stage.catalog.clone(), progress.clone());
-            let (trust, scenario) = (trust.clone(), scenario.clone());
-            let ours = (first..batches).step_by(cores.len());
-            run_on(*core, async move || {
-                let (mut traffic, mut tally) = (Traffic::new(workload, trust, &scenario)?, Tally::default());
-                for batch in ours {
-                    let slot = slots.start.plus((batch % u64::from(slots.len())) as u32);
-                    let offer = catalog.borrow().current_offer(slot).cloned();
-                    let offer = offer.context("some slots have no offer yet; shorten the trial")?;
-                    let uploads: Vec<_> = (0..BATCH).map(|_| traffic.next(&offer, slot)).collect();
-                    save(&group, &uploads).await?;
-                    uploads.iter().for_each(|upload| tally.add(upload, true));
-                    progress.set_message(format!("filling the slots: {}%", 100 * batch / batches));
-                }
-                Ok(tally)
-            })
-        });
-        try_join_all(senders).await?.into_iter().for_each(|tally| self.tally.absorb(tally));
-        Ok(())
-    }
+    let (batches, mut all) = (uploads.div_ceil(BATCH), Tally::default());
+    let (trust, token) = (stage.deployment.trust()?, stage.deployment.operator_token()?);
+    let mut addresses: Vec<_> =
+        stage.cluster.with_role(Role::Aggregator).map(|p| p.node().address(Service::Main)).collect();
+    // Two senders share each core, so that one seals while the other waits for its receipts.
+    let cores = scenario.cores.phones.repeat(2);
+    let senders = cores.iter().zip(0..batches).map(|(core, first)| {
+        addresses.rotate_left(1);
+        let group = Replicas::new(Client::holding(token.shown_to(Party::Aggregator)), addresses.clone());
+        let (workload, catalog, progress) = (workload.clone(), stage.catalog.clone(), progress.clone());
+        let (trust, scenario) = (trust.clone(), scenario.clone());
+        let ours = (first..batches).step_by(cores.len());
+        run_on(*core, async move || {
+            let (mut traffic, mut tally) = (Traffic::new(workload, trust, &scenario)?, Tally::default());
+            for batch in ours {
+                let slot = slots.start.plus((batch % u64::from(slots.len())) as u32);
+                let offer = catalog.borrow().current_offer(slot).cloned();
+                let offer = offer.context("some slots have no offer yet; shorten the trial")?;
+                let uploads: Vec<_> = (0..BATCH).map(|_| traffic.next(&offer, slot)).collect();
+                save(&group, &uploads).await?;
+                uploads.iter().for_each(|upload| tally.add(upload, true));
+                progress.set_message(format!("filling the slots: {}%", 100 * batch / batches));
+            }
+            Ok(tally)
+        })
+    });
+    try_join_all(senders).await?.into_iter().for_each(|tally| all.absorb(tally));
+    Ok(all)
 }
 
 async fn save(group: &Replicas, uploads: &[Sealed]) -> Result<()> {

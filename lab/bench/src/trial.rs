@@ -11,6 +11,7 @@ use deployment::{Process, Role};
 use fleet::workload::Workload;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
+use protocol::{Slot, Slots};
 use tokio::{
     sync::{Barrier, watch},
     time::sleep,
@@ -21,8 +22,9 @@ use crate::{
     collection::patiently,
     cores::run_on,
     events::observe,
+    large_release::FILLED_HOURS,
     load::{Load, Phase},
-    preload::preload,
+    preload::{BATCH, preload},
     results::Results,
     stage::Stage,
     tally::Tally,
@@ -82,11 +84,21 @@ impl<'a> Run<'a> {
         progress.set_message("starting a cluster");
         let workload = Arc::new(scenario.workload(seconds)?);
         let stage = Stage::set_up(scenario, &workload).await?;
-        let tally = preload(&stage, scenario, &workload, progress).await?;
+        let slots =
+            if scenario.large_job { Slots::starting(stage.slots.start, FILLED_HOURS) } else { stage.slots };
+        let tally = preload(&stage, scenario, &workload, (slots, scenario.ids), progress).await?;
         if scenario.fault == Some(Fault::ReplicaDown) {
             victim(&stage, false).await?.kill();
         }
         Ok(Self { stage, scenario, progress, workload, tally: tally.into() })
+    }
+
+    /// Has at least so many `uploads` saved in `slot`, and returns how many.
+    pub async fn fill(&self, slot: Slot, uploads: u64) -> Result<u64> {
+        let Self { stage, scenario, workload, progress, .. } = self;
+        let tally = preload(stage, scenario, workload, (Slots::starting(slot, 1), uploads), progress).await?;
+        self.tally.borrow_mut().absorb(tally);
+        Ok(uploads.next_multiple_of(BATCH))
     }
 
     /// Offers `phases` once, checks the releases, and reports on both. `meanwhile` is told when the load began.

@@ -54,6 +54,12 @@ impl Stat {
         self.memory("VmRSS:")
     }
 
+    /// From the disk or its cache. Sockets are not counted.
+    pub fn bytes_read(&self) -> Option<u64> {
+        let figures = fs::read_to_string(format!("/proc/{}/io", self.pid)).ok()?;
+        figures.lines().find_map(|line| line.strip_prefix("rchar: "))?.parse().ok()
+    }
+
     /// Some sandboxes' kernels keep no peak.
     fn peak_rss_bytes(&self) -> Option<u64> {
         self.memory("VmHWM:").or_else(|| self.resident_bytes())

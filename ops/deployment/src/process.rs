@@ -217,6 +217,12 @@ impl Process {
         members.iter().flatten().filter_map(Stat::resident_bytes).sum()
     }
 
+    /// How many bytes it has read from files in this start, the chip's child included.
+    pub fn bytes_read(&self) -> u64 {
+        let members = self.state().running.as_ref().map(|running| Stat::of_group(running.group()));
+        members.iter().flatten().filter_map(Stat::bytes_read).sum()
+    }
+
     /// How often it has touched new memory in this start, the chip's child included.
     pub fn page_faults(&self) -> u64 {
         let members = self.state().running.as_ref().map(|running| Stat::of_group(running.group()));

@@ -33,6 +33,14 @@ fn a_small_day_of_the_example_jobs_loses_nobody_when_its_leader_is_killed() {
 }
 
 #[test]
+fn a_small_peak_hour_is_exact_and_all_but_its_late_uploads_are_counted_before_the_floor_rises() {
+    let report = Site::empty().ok("bench --json --peak-hour 5000 --ids 5000 --seconds 120");
+    let report = &serde_json::from_str::<Value>(&report).unwrap()["peak_hour"];
+    assert!(report["counted_early"].as_u64() >= Some(5000) && report["uploads"] == 5500, "{report}");
+    assert!(report["exact_numbers"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn after_an_outage_every_phone_of_a_retry_storm_is_saved_and_counted_once() {
     let report =
         Site::empty().ok("bench --json --mode direct --rate 100 --seconds 12 --hour-s 60 --fault outage");
