@@ -161,8 +161,10 @@ fn bucket(sorted: &[Digest], place: u64, buckets: u32) -> &[Digest] {
     &sorted[start_of(place)..start_of(place + 1)]
 }
 
+/// Of the bucket's encoding. The encoder would go a byte at a time.
 fn leaf(bucket: &[Digest]) -> Hash {
-    Hash::leaf(&encode(&bucket))
+    let digests = Vec::from_iter(bucket.iter().map(|digest| digest.0));
+    Hash::leaf(&[&encode(&bucket.len()), digests.as_flattened()].concat())
 }
 
 #[cfg(test)]
@@ -191,14 +193,15 @@ mod tests {
     fn an_index_gives_the_proofs_of_one_tree_over_all_buckets() {
         // The last is so uneven that whole subtrees are empty.
         for (length, shift) in
-            [(32_735, 0), (32_736, 0), (32_768, 0), (65_504, 0), (170_000, 0), (170_000, 1)]
+            [(32_735, 0), (32_736, 0), (32_768, 0), (65_504, 0), (170_000, 0), (170_000, 3)]
         {
             let crowded = |Digest(bytes)| Digest((u128::from_be_bytes(bytes) >> shift).to_be_bytes());
             let mut sorted = Vec::from_iter((0..length).map(digest).map(crowded));
             sorted.sort();
             let buckets = (sorted.len() / 32 + 1) as u32;
-            let tree =
-                Tree::from_iter((0..buckets.into()).map(|place| leaf(bucket(&sorted, place, buckets))));
+            let tree = Tree::from_iter(
+                (0..buckets.into()).map(|place| Hash::leaf(&encode(&bucket(&sorted, place, buckets)))),
+            );
             let mut indexer = Indexer::new(sorted.len());
             sorted.chunks(50_000).for_each(|page| indexer.push(page.iter().copied()));
             let index = indexer.finish(true);

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use digests::{Digest, Index, Indexer, Proof};
 use protocol::Hash;
-use tokio::{sync::Semaphore, task::yield_now, time::timeout};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
 use crate::Setback;
 
@@ -34,8 +34,8 @@ pub trait Pages: Send + Sync {
 pub struct Lists {
     recent: Mutex<VecDeque<(Hash, Arc<Index>)>>,
     /// One list is indexed at a time. If its asker gives up, the next goes on from there.
-    indexing: tokio::sync::Mutex<Option<Indexing>>,
-    proofs: Semaphore,
+    indexing: Arc<tokio::sync::Mutex<Option<Indexing>>>,
+    proofs: Arc<Semaphore>,
 }
 
 struct Indexing {
@@ -49,7 +49,7 @@ impl Default for Lists {
         Self {
             recent: Mutex::default(),
             indexing: Default::default(),
-            proofs: Semaphore::new(PROOFS_AT_ONCE),
+            proofs: Semaphore::new(PROOFS_AT_ONCE).into(),
         }
     }
 }
@@ -58,15 +58,17 @@ impl Lists {
     /// For any digest with this `prefix`. There is none if a page that it needs is gone for good.
     pub async fn prove(&self, pages: &impl Pages, prefix: u32) -> Result<Option<Proof>, Setback> {
         let Some(index) = self.index(pages).await? else { return Ok(None) };
-        let _turn = timeout(WAIT_FOR_TURN, self.proofs.acquire()).await??;
-        let (wanted, firsts, mut digests) = (index.subtree_of(prefix), pages.firsts(), Vec::new());
+        let turn = timeout(WAIT_FOR_TURN, self.proofs.clone().acquire_owned()).await??;
+        let (wanted, firsts, mut read) = (index.subtree_of(prefix), pages.firsts(), Vec::new());
         let pages_below =
             |subtree| firsts.partition_point(|first| index.subtree_of(first.prefix()) < subtree);
         for number in pages_below(wanted).saturating_sub(1)..pages_below(wanted + 1) {
             let Some(page) = pages.read(number).await? else { return Ok(None) };
-            digests.extend(digests_in(&page));
+            read.push(page);
         }
-        Ok(Some(index.prove(prefix, &digests).ok_or("a list's pages do not match its index")?))
+        // Receipts share this thread.
+        let prove = move || (index.prove(prefix, &Vec::from_iter(digests_in(&read.concat()))), turn);
+        Ok(Some(spawn_blocking(prove).await?.0.ok_or("a list's pages do not match its index")?))
     }
 
     async fn index(&self, pages: &impl Pages) -> Result<Option<Arc<Index>>, Setback> {
@@ -75,22 +77,26 @@ impl Lists {
         if let Some(index) = at_hand() {
             return Ok(Some(index));
         }
-        let mut turn = timeout(WAIT_FOR_TURN, self.indexing.lock()).await?;
+        let mut turn = timeout(WAIT_FOR_TURN, self.indexing.clone().lock_owned()).await?;
         if let Some(index) = at_hand() {
             return Ok(Some(index));
         }
-        let indexing = match turn.take().filter(|it| it.name == name) {
-            Some(begun) => turn.insert(begun),
+        let next_page = match turn.as_ref().filter(|it| it.name == name) {
+            Some(begun) => begun.next_page,
             None => {
                 let Some(length) = length_of(pages).await? else { return Ok(None) };
-                turn.insert(Indexing { name, indexer: Indexer::new(length), next_page: 0 })
+                turn.insert(Indexing { name, indexer: Indexer::new(length), next_page: 0 }).next_page
             }
         };
-        for number in indexing.next_page..pages.firsts().len() {
+        for number in next_page..pages.firsts().len() {
             let Some(page) = pages.read(number).await? else { return Ok(None) };
-            indexing.indexer.push(digests_in(&page));
-            indexing.next_page = number + 1;
-            yield_now().await;
+            let push = move || {
+                let indexing = turn.as_mut().expect("it was just filled");
+                indexing.indexer.push(digests_in(&page));
+                indexing.next_page = number + 1;
+                turn
+            };
+            turn = spawn_blocking(push).await?;
         }
         // A list has tokens' second uses too, and the uploads to the shard's other keys. Each was told `saved`.
         let index = Arc::new(turn.take().expect("it was just filled").indexer.finish(true));
