@@ -4,6 +4,7 @@ use std::{
     env,
     fmt::{self, Debug, Write},
     io,
+    sync::LazyLock,
 };
 
 use tracing::{
@@ -22,14 +23,23 @@ use tracing_subscriber::{
     util::SubscriberInitExt,
 };
 
+use crate::lossy_writer::LossyWriter;
+
+static STANDARD_ERROR: LazyLock<LossyWriter> = LazyLock::new(|| LossyWriter::to(io::stderr()));
+
 struct Logfmt;
+
+/// How many log lines were dropped because standard error would not take them.
+pub fn dropped_log_lines() -> u64 {
+    STANDARD_ERROR.dropped()
+}
 
 /// Sends log lines to standard error. `TALLY_LOG` chooses which, as in `debug` or `warn,ledger=debug`.
 /// Calling it again changes nothing.
 pub fn init_logging() {
     let chosen = env::var("TALLY_LOG").ok().and_then(|text| text.parse().ok());
     let usual = Targets::new().with_default(Level::INFO);
-    let lines = tracing_subscriber::fmt::layer().event_format(Logfmt).with_writer(io::stderr);
+    let lines = tracing_subscriber::fmt::layer().event_format(Logfmt).with_writer(|| &*STANDARD_ERROR);
     tracing_subscriber::registry().with(lines).with(chosen.unwrap_or(usual)).try_init().ok();
 }
 
