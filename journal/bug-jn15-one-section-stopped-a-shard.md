@@ -33,3 +33,22 @@ In one run, the two hours after a bad one were released unaided, the bad one was
 It was left out because it trades a wait for a possible loss. If the bad slot is counted last, its root is the one that a long release needs. A node of an earlier release goes by the last slot, and deletes that root after seven days.
 So going back to that release for a week would lose saved uploads. A second copy of the root, under a label that such a node leaves alone, should close that gap, and was not tried.
 Even then the bad hour, and every release that covers it, would wait for a person.
+
+## The attempt, landed
+Going back to a release that deletes that root stopped being a way out once Raft was gone, so `ff3db2a4` was taken up again. The missing test came first: the bad slot is counted last.
+
+| Test | Shows |
+|---|---|
+| The simulator's round `uncountable-slot` | Every enclave refuses one slot until a later one is counted. In twelve seeds every release was whole, and each close equalled a plain count's |
+| `a_slot_that_is_counted_last_is_in_its_own_release_and_in_a_longer_one` | The enclave refuses the last slot's checkpoint for the long release, and sums the right one, for small and large jobs |
+| `a_slot_that_was_passed_over_is_counted_last_and_…` | The next count builds on that root, and stores keep it after its digests are gone |
+
+They found two things, and reading found the first.
+
+- **A count could run for ever without logging.** Whether it passed over a slot was left out of its id, and not out of the comparison before its close. If the bad slot was given up meanwhile, the old task ran on and matched nothing on the agenda. It is in the id now.
+- **It changes which use of a token counts.** Two of the first five seeds had tokens, and both failed: a cheat's second upload counted, and its first, in the bad slot, did not. No design can avoid that, since nobody can read the bad slot's tokens. Giving the slot up has the same effect, and loses everybody else's uploads too.
+  The judge now takes the order from the ledger's closes. It still demands exactly one of the two, and says which.
+
+The attempt's own test asserted an hour that had no uploads. It saves some there now.
+
+**What is left.** The bad hour, and each release that covers it, waits for a mended program or for a person. Stores keep all later batches meanwhile.

@@ -49,9 +49,9 @@ pub struct PeakHour {
     pub counting_cpu_us: f64,
     /// From files, in the same time.
     pub read_mb: u64,
-    /// How much the disks grew while the hour's uploads were saved.
+    /// The batches on all disks, at the end of the hour.
     pub stored_mb: u64,
-    /// The most that one node's disk held, at the end of the hour.
+    /// The most of those that one node held.
     pub node_disk_mb: u64,
     /// The most that one node and its enclave ever held.
     pub node_memory_mb: u64,
@@ -80,7 +80,6 @@ pub async fn peak_hour(scenario: &Scenario, uploads: u64, progress: &ProgressBar
     for hours in [4, 8] {
         released(stage, hours, true).await?;
     }
-    let empty = disks(stage)?;
     let on_time = run.fill(peak, uploads - uploads / LATE_ONE_IN).await?;
     let full = disks(stage)?;
 
@@ -115,7 +114,7 @@ pub async fn peak_hour(scenario: &Scenario, uploads: u64, progress: &ProgressBar
         floor_to_releases_s: (read - risen).as_secs_f64(),
         counting_cpu_us: (after.0 - before.0).as_secs_f64() * 1e6 / uploads as f64,
         read_mb: (after.1 - before.1) / 1_000_000,
-        stored_mb: full.iter().sum::<u64>().saturating_sub(empty.iter().sum()) / 1_000_000,
+        stored_mb: full.iter().sum::<u64>() / 1_000_000,
         node_disk_mb: full.into_iter().max().unwrap_or(0) / 1_000_000,
         node_memory_mb: stage.peak_mb(Role::Aggregator),
         first_inquiry_ms: first_inquiry.as_secs_f64() * 1e3,
