@@ -11,7 +11,7 @@ use protocol::{Endorsement, Entry, Hash, Key, LogUpdate, Trust, decode, encode};
 use serde::de::DeserializeOwned;
 
 use crate::{
-    api::{Ask, LOG, NODES, Refusal, Request, Setup, Started, StateId},
+    api::{Ask, LOG, NODES, Refusal, Request, Setup, Started, StateId, UNORDERED_ROOT_VERSION},
     keyring::Keyring,
     late::Late,
     log::Log,
@@ -116,7 +116,7 @@ impl Enclave {
             Request::TakeKeys => encode(&self.take_keys(host)?),
             Request::EraseSecrets(ids) => encode(&self.keyring().erase(&ids)),
             Request::EraseReleasedCounts => encode(&self.erase_released_counts()),
-            Request::DescribeRoots => encode(&crate::api::UNORDERED_ROOT_VERSION),
+            Request::DescribeRoots => encode(&UNORDERED_ROOT_VERSION),
 
             Request::FollowLog(update) => encode(&self.follow(update)?),
             Request::OpenSections { keys, first_slot, uploads } => {

@@ -118,9 +118,7 @@ fn a_slot_that_is_counted_last_is_in_its_own_release_and_in_a_longer_one() {
             stored.push(node.checkpoint(1, &[number]).unwrap());
             node.log_close(&mut world, number, &stored[stored.len() - 1], 10 - u64::from(number));
         }
-        let draft = |from: &Stored, slots| {
-            node.load(2, from).and_then(|()| node.draft((2, from), (&job, slots), node.secret()))
-        };
+        let draft = |from: &Stored, slots| node.load(2, from).and_then(|()| node.draft(2, &job, slots));
         assert!(draft(&stored[2], job.slots).is_err(), "the last slot's checkpoint lacks the second slot");
         for (from, slots, total) in [(2, hour(3), 7), (3, hour(1), 9), (3, job.slots, 34)] {
             node.publish(&mut world, draft(&stored[from], slots).unwrap());
