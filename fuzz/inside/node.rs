@@ -63,11 +63,11 @@ pub fn chains(input: &[u8]) -> bool {
             _ => {}
         }
         is_whole &= !b"fct".contains(&fate);
-        if !stored.contains_key(&batch.name()) {
+        stored.entry(batch.name()).or_insert_with(|| {
             // The damage comes before or after the store has seen it.
             outlines.extend(Outline::of(batch.name(), if bits % 2 == 0 { &bytes } else { batch.bytes() }));
-            stored.insert(batch.name(), Bytes::from(bytes));
-        }
+            Bytes::from(bytes)
+        });
         // One of an outbid writer, or a twin that takes the next one's name.
         sealed.extend((!b"ot".contains(&fate)).then_some(batch));
     }
