@@ -38,7 +38,17 @@ Its two groups became two builds that may read each other's keys, since any node
 The moves with those chunks are therefore a written test with forged sections. For the same reason the attack that had caught `tokens-lost-in-a-checkpoint` cannot reach that code on nodes, and the patch now names a test of a million uploads.
 
 ## The planted bugs
-PLANTED
+Of the patches to Raft's code, those whose fault is about cold starts, votes or watermarks went with it. Nodes had their own already for missing syncs, old keepers' disks and unreported losses.
+`forgotten-day-takes-uploads` went too, since a node's state never forgets a day.
+
+| Played | How | Result |
+|---|---|---|
+| `checkpoint-parts-not-checked`, `draft-size-shows-counts`, both `partial-does-not-name-`, `readers-not-checked`, `rival-draft-revealed`, `stale-enclave-opens-uploads`, `ids-lost-in-a-checkpoint`, `no-deduplication` | Each patch alone, against the ported hostile host | All caught |
+| `chunks-of-ids-not-awaited`, `tokens-lost-in-a-checkpoint`, `overfull-release-given-up`, `closed-slot-passed-over`, `section-under-another-header`, `noise-follows-from-the-salt`, `partial-from-any-checkpoint`, `partial-before-its-last-close` | Each patch alone, against the enclave's test that it names | All caught |
+| Remade for nodes: both `grace-runs-`, `unlogged-chip-drafts`, `release-not-given-back`, `noise-redrawn`, `verdict-before-the-ledger`, `receipt-one-sync-early`, `hung-disk-not-noticed`, `empty-registers-count` | In one build, with each change behind a switch, against the test of a cluster that it names | All caught |
+
+None of this was a run of `make planted-bugs`, which builds the servers again for each patch. `old-vote-resumed` and `loss-reported-twice` were not remade. The first has a twin in `sound-disk-skips-the-join`, and nodes have no abandoned history to report again.
+The five other patches that name a workload were last played on Raft, and their workloads now run on nodes.
 
 ## What went wrong
 - The first port sorted 300,000 cells in the 1 KiB of memory that the taint check uses. Two tests took minutes.

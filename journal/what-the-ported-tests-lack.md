@@ -5,7 +5,7 @@ This was done by reading alone. Nothing was run, so "would fail" below is an inf
 
 `attacks` has 154 tests and `accidents` 97. Their ports have 146 and 104. Files of the same name were compared line by line. For each test or assertion that was left over, a counterpart was sought in `nodes`, the model checks, the simulator's rounds and the crates' own tests.
 
-**Raft cannot go yet: there are 18 gaps.** None is known to hide a fault of the nodes.
+**There were 18 gaps.** None hid a fault of the nodes, as far as the tests that closed them show.
 
 ## To be ported before Raft goes
 | | Only on Raft | How it befalls nodes, and what is missing |
@@ -51,6 +51,23 @@ Some paths must also change. `nodes` takes `stage.rs` and `tap.rs` from `acciden
 | The rest of `mishaps::raft` and `fleet::raft`, the mark of a lost machine, a rebuilt binary, and a witness's watermarks | Each is about successors, or has a twin on nodes |
 
 Three ports expect another answer, because nodes give one. A spent token is told `saved`. A retry for a released hour gets no verdict once its list is lost. And a bare upload that is sent again is left out of what the relay's test compares.
+
+## Closed with the deletion of the enclave's requests
+| Gap | How |
+|---|---|
+| 2 | The taint check has two shards, of which one gives its partials over RA-TLS, and it checks all the marks that Raft's did |
+| 3, 4 | [The planted bugs](an-enclave-for-one-core.md#the-planted-bugs) that nodes can have were remade |
+| 7 | Two tests in `old_disks`. If the third disk has the uploads, the hour must be whole, where Raft gave it up. If it was away, the hour must be unverified |
+| 8 | `f13_batches_that_were_never_committed_…`. The writer's peers are frozen until its own store has grown |
+| 9 | Both `f15_` in `old_copies`. A copy that lacks a key gives up none of its slots, and a key that went with a copy before its day costs none. A copy is not shut out, so nothing demands that it draw no key |
+| 10 | `f13_writers_that_wake_…` and `f13_late_votes_…`. Both fail if a starting keeper believes an empty one. Nodes have no first start or follower that is unlike those writers |
+| 11 | `f13_nodes_do_not_wait_for_a_keeper_whose_address_is_none` |
+| 14 | `a_node_that_cannot_keep_its_triples_build_pages`. The other two nodes run, so it does not demand that uploads stop |
+| 18 | `full_disk`, on a small file system in memory. With no reserve, the store's write itself fails |
+
+The second test of gap 7 at first demanded a loss, and the hour came with none of its ten uploads. That was a wrong guess about what is promised: every disk that ever held them had gone back, with all the keepers.
+That is the case in which an hour is [unverified](../docs/witnesses.md#unverified-hours), and it was. Raft's test had kept a disk with the upload, as the first one does.
+Each of these ten tests passed twenty times. Only the two of gap 10 have been seen to fail for a planted bug.
 
 ## Changed tests
 Each was compared with `259f7c71`, or with its first port at `e2b93175`.
