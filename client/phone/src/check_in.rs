@@ -230,6 +230,21 @@ impl<S: Storage> Phone<S> {
         }
     }
 
+    /// In place of [`resume`](Self::resume), once the app must stop. There are no `responses` if it is certain that no request left.
+    ///
+    /// The phone takes a receipt or tokens, and drops anything else, as a kill would: to go on would seal an upload that cannot
+    /// leave. If it asks for more, call this again with none.
+    pub fn resume_stopped(&mut self, responses: Option<Vec<Response>>) -> Result<Step, Refusal> {
+        let stage = self.waiting.as_ref().map(|waiting| &waiting.stage);
+        match (stage.ok_or(Refusal::OutOfStep)?, responses) {
+            (Stage::Send { .. } | Stage::Issue(_), Some(responses)) => match self.resume(responses) {
+                Err(Refusal::Unanswered | Refusal::Unissued) => Err(Refusal::Stopped),
+                step => step,
+            },
+            _ => Err(self.cancel_unsent().map_or_else(Refusal::from, |()| Refusal::Stopped)),
+        }
+    }
+
     /// What a gateway said inside `sealed`, if that answers the encapsulated upload that is out. The phone needs no
     /// such call; it is for an app that wants the status or the `Retry-After`.
     pub fn look_inside(&self, sealed: &[u8]) -> Option<ohttp_codec::Response> {

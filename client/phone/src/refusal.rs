@@ -14,6 +14,8 @@ pub enum Refusal {
     OptedOut,
     #[error("the phone has already sealed an upload today")]
     DayUsed,
+    #[error("the run was stopped, and the next one carries on")]
+    Stopped,
     #[error("the front did not answer")]
     Unreachable,
     #[error("the upload has no receipt yet; the next check-in sends it again")]
@@ -97,6 +99,7 @@ impl Refusal {
             Self::OptedOut => ("opted-out", Wait),
             Self::DayUsed => ("day-used", Wait),
             Self::NoGroup => ("no-group", Wait),
+            Self::Stopped => ("stopped", Retry),
             Self::Unreachable => ("unreachable", Retry),
             Self::Unanswered => ("unanswered", Retry),
             Self::ForgedReceipt => ("forged-receipt", Retry),

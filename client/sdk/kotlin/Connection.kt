@@ -118,6 +118,7 @@ private class Connection(
             }
             message.header("Authorization", "Bearer $text")
         }
+        request.range?.let { message.header("Range", it) }
         request.body?.let { message.post(RequestBody.create(MediaType.parse(request.contentType), it)) }
         val (call, body) = client.newCall(message.build()) to ByteArrayOutputStream()
         mayHaveLeft = false

@@ -9,7 +9,8 @@ use crate::{
     Https, HttpsError, Tally,
     folder::Folder,
     history::{self, Ending},
-    schedule::{DAY, now, on_since, pause_for},
+    https::Call,
+    schedule::{DAY, now, on_since},
     session::{BUSY, Session},
     timetable::Timetable,
 };
@@ -79,7 +80,7 @@ impl Tally {
                 "the token can wait, and must be fetched apart from the daily work's check-in",
             );
         }
-        CheckIn::of(self.exchange(&session, Some(&*issuer), Phone::fetch_tokens), 0, &session)
+        CheckIn::of(self.exchange(&session, Some(&issuer), Phone::fetch_tokens), 0, &session)
     }
 }
 
@@ -150,17 +151,19 @@ impl Tally {
     pub(crate) fn exchange(
         &self,
         session: &Session,
-        issuer: Option<&dyn Https>,
+        issuer: Option<&Arc<dyn Https>>,
         begin: Begin,
     ) -> Result<phone::Outcome, Refusal> {
         let has_withdrawn = self.withdrawals.watch();
         self.awaits_issuer.fetch_or(issuer.is_some(), std::sync::atomic::Ordering::Relaxed);
         let send = |request: &phone::Request| {
-            pause_for(request.pause);
+            session.limit.sleep(request.pause);
             let https = if request.to == Destination::Front { Some(session.front()) } else { issuer };
             let https = https.filter(|_| request.body.is_none() || !has_withdrawn());
+            // Before `with_issuer`, which would bar the check-in for a request that is not made.
+            let https = https.filter(|_| !session.limit.is_reached());
             let https = https.ok_or(HttpsError::NotSent { why: String::new() })?;
-            let send = || session.send_through(https, request);
+            let send = || session.send(https, Call::of(request));
             match request.to {
                 Destination::Front => send(),
                 Destination::Issuer => self
@@ -181,8 +184,10 @@ impl Tally {
                         may_have_left |= !matches!(sent, None | Some(Err(HttpsError::NotSent { .. })));
                         responses.push(sent.and_then(Result::ok));
                     }
-                    step = self.step(session, |phone| {
-                        if may_have_left { phone.resume(responses) } else { phone.resume_unsent() }
+                    step = self.step(session, |phone| match may_have_left.then_some(responses) {
+                        responses if session.limit.is_reached() => phone.resume_stopped(responses),
+                        Some(responses) => phone.resume(responses),
+                        None => phone.resume_unsent(),
                     })?;
                 }
                 Step::Done(outcome) => return Ok(outcome),

@@ -5,8 +5,9 @@ use std::{io, sync::Arc, time::Duration};
 use phone::{Advice, Phone, Refusal};
 
 use crate::{
-    CheckIn, Https, Outcome, Tally, TallyError,
-    schedule::{DAY, LONGEST_RETRY, now, pause_for},
+    Cancellation, CheckIn, Https, Outcome, Tally, TallyError,
+    limit::Limit,
+    schedule::{DAY, LONGEST_RETRY, now},
     session::{BUSY, Session},
     timetable::{Standing, Task, Timetable, Tries},
 };
@@ -20,9 +21,10 @@ const ROUND_PAUSE: Duration = Duration::from_secs(3);
 /// What the app allows one run.
 #[derive(Clone, Copy)]
 pub(crate) struct Run<'a> {
-    pub issuer: Option<&'a dyn Https>,
+    pub issuer: Option<&'a Arc<dyn Https>>,
     pub always_update_model: bool,
     pub spare: Duration,
+    pub limit: &'a Limit,
 }
 
 /// What one run did. None of it depends on what the phone counted, so it may go into the app's own metrics.
@@ -51,18 +53,24 @@ impl Tally {
     ///
     /// `spare_seconds` is how long the system lets a run wait, and is at least 20. The day's first check-in spends them on
     /// retries. A phone that has no spare run also uses them to set a fetch of tokens apart from its upload.
+    ///
+    /// The run stops after `deadline_seconds`, or when `cancellation` is cancelled, and the next carries on with nothing lost. It
+    /// leaves any request at once, but takes a few seconds to finish its present step. With either, `Https` is called on other threads.
     // `always_update_model` is off by default, since a phone that reads the ledger and never uploads shows the relay that its
     // user has opted out. Turn it on if the app goes on warning such users, and they have agreed to its downloads. It gains
     // them each new model within a day. See journal/consent-and-formats.md.
-    #[uniffi::method(default(issuer = None, always_update_model = false, spare_seconds = 20))]
+    #[uniffi::method(default(issuer = None, always_update_model = false, spare_seconds = 20, deadline_seconds = None, cancellation = None))]
     pub fn do_daily_work(
         &self,
         issuer: Option<Arc<dyn Https>>,
         always_update_model: bool,
         spare_seconds: u32,
+        deadline_seconds: Option<u32>,
+        cancellation: Option<Arc<Cancellation>>,
     ) -> DailyWork {
         let spare = Duration::from_secs(spare_seconds.max(MIN_SPARE_SECONDS).into());
-        let run = Run { issuer: issuer.as_deref(), always_update_model, spare };
+        let limit = &Limit::new(deadline_seconds.map(|it| Duration::from_secs(it.into())), cancellation);
+        let run = Run { issuer: issuer.as_ref(), always_update_model, spare, limit };
         let mut work = DailyWork::default();
         work.seconds_until_next_run = match self.do_due_tasks(run, &mut work) {
             Ok(next_run) => next_run.saturating_sub(now()),
@@ -85,7 +93,7 @@ impl Tally {
 impl Tally {
     /// Returns when to run again. Each task is written down before it begins, since the app may be killed during it.
     pub(crate) fn do_due_tasks(&self, run: Run, work: &mut DailyWork) -> io::Result<u64> {
-        let Some(session) = &self.session() else {
+        let Some(session) = &self.session_within(run.limit) else {
             work.problem = Some(BUSY.into());
             return Ok(now() + LONGEST_RETRY);
         };
@@ -95,7 +103,7 @@ impl Tally {
         self.change_timetable(session, |it| it.begin_run(now())).ok();
         let (mut standing, is_first) = (self.standing(run), before.awaits_first_check_in(now()));
         // Each is tried once. Both are only if the first reached no server that bars the second.
-        loop {
+        while !run.limit.is_reached() {
             let untried = Standing { has_issuer: standing.has_issuer && work.tokens.is_none(), ..standing };
             match self.timetable(session).due_task(untried, now()) {
                 Some(Task::FetchTokens) => {
@@ -135,7 +143,8 @@ impl Tally {
         {
             self.download_task(session, run, work)?;
         }
-        if session.has_network.get() == Some(false) {
+        // A run that is stopped before its first request has had no network either.
+        if !session.has_network.get().unwrap_or_else(|| !run.limit.is_reached()) {
             self.change_timetable(session, |it| it.forget_run(before, now()))?;
         }
         let is_done =
@@ -190,10 +199,10 @@ impl Tally {
                 why.advice() == Advice::Retry && !matches!(why, Refusal::NoToken | Refusal::Storage(_));
             let tries_again = may_pass && pause < run.spare && now() + pause.as_secs() < until;
             if tries_again {
-                session.waiting(|| pause_for(pause));
+                session.waiting(|| run.limit.sleep(pause));
                 pause *= 2;
             }
-            tries_again
+            tries_again && !run.limit.is_reached()
         })
     }
 

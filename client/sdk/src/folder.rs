@@ -151,6 +151,14 @@ impl Folder {
         self.handle.0.sync_all().map_err(io::Error::other)
     }
 
+    /// Durably writes into a file, which it makes if need be. After an error or a crash, those bytes may hold anything.
+    pub fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let file = File::options().create(true).write(true).truncate(false).open(self.path.join(name))?;
+        file.write_all_at(bytes, offset)?;
+        file.sync_all()?;
+        self.sync()
+    }
+
     pub fn free_bytes(&self) -> io::Result<u64> {
         #[cfg(test)]
         if let Ok(quota) = fs::read_to_string(self.path.with_extension("quota")) {

@@ -24,6 +24,9 @@ pub struct Request {
     pub content_type: String,
     /// The app may stop reading a response that is longer.
     pub max_response_bytes: u64,
+    /// The `Range` header, by which a download resumes. An app that leaves it out gets the whole file each time.
+    #[uniffi(default = None)]
+    pub range: Option<String>,
 }
 
 /// Its response.
@@ -77,19 +80,37 @@ impl Drop for Sending {
     }
 }
 
+/// A request, and whom it is for.
+pub(crate) struct Call(Request, phone::Destination);
+
+impl Call {
+    pub fn of(request: &phone::Request) -> Self {
+        let for_app = Request {
+            path: request.path.clone(),
+            body: request.body.as_deref().map(<[u8]>::to_vec),
+            content_type: request.content_type().into(),
+            max_response_bytes: request.max_response_bytes as u64,
+            range: None,
+        };
+        Self(for_app, request.to)
+    }
+
+    /// Only for these bytes, unless the server sends them all.
+    pub fn for_bytes(self, first: usize, last: usize) -> Self {
+        Self(Request { range: Some(format!("bytes={first}-{last}")), ..self.0 }, self.1)
+    }
+}
+
 /// What a phone heeds of the response, or else why there is nothing.
-pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> Result<Bytes, HttpsError> {
+pub(crate) fn fetch(https: &dyn Https, Call(request, to): Call) -> Result<Bytes, HttpsError> {
     IS_SENDING.set(true);
-    let _sending = Sending;
-    let response = https.send(Request {
-        path: request.path.clone(),
-        body: request.body.as_deref().map(<[u8]>::to_vec),
-        content_type: request.content_type().into(),
-        max_response_bytes: request.max_response_bytes as u64,
-    });
-    match response? {
+    let (_sending, is_for_a_range) = (Sending, request.range.is_some());
+    match https.send(request)? {
         Response { status: 200, body } => Ok(body.into()),
-        Response { status: 409, body } if request.to == phone::Destination::Issuer => Ok(body.into()),
+        Response { status: 206, body } if is_for_a_range => Ok(body.into()),
+        // The range begins after the file's end.
+        Response { status: 416, .. } if is_for_a_range => Ok(Bytes::new()),
+        Response { status: 409, body } if to == phone::Destination::Issuer => Ok(body.into()),
         Response { status, .. } => Err(HttpsError::NoResponse { why: format!("HTTP status {status}") }),
     }
 }

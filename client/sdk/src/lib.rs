@@ -6,10 +6,12 @@
 mod check_in;
 mod daily_work;
 mod deployment;
+mod download;
 mod error;
 mod folder;
 mod history;
 mod https;
+mod limit;
 #[cfg(test)]
 mod lives;
 mod models;
@@ -45,6 +47,7 @@ pub use deployment::{Deployment, deployment_files};
 pub use error::TallyError;
 pub use history::{Build, Delivery, Job, Upload};
 pub use https::{Https, HttpsError, Request, Response};
+pub use limit::Cancellation;
 pub use models::Model;
 pub use queue::{RecordingError, RecordingErrorKind};
 pub use recording::{Action, Row, Value};

@@ -1,8 +1,10 @@
 //! Weeks of an app's life, through the SDK's own calls, against servers in memory.
 
+mod downloads;
 mod mishaps;
 mod rows;
 mod runs;
+mod stops;
 mod work_queue;
 
 use std::{
@@ -17,7 +19,7 @@ use protocol::{Counter, Job, RunLength, Slots};
 use tempfile::TempDir;
 
 use crate::{
-    DailyWork, Deployment, Https, HttpsError, Request, Response, Tally, Value,
+    Cancellation, DailyWork, Deployment, Https, HttpsError, Request, Response, Tally, Value,
     recording::tests::deployment_texts,
     schedule::{DAY, LONGEST_RETRY, set_clock},
     store::lock,
@@ -41,6 +43,8 @@ enum Mishap {
     LostResponse,
     KilledBefore,
     KilledAfter,
+    StoppedBefore,
+    StoppedAfter,
 }
 
 type Network = Box<dyn FnMut(&str) -> Option<Mishap> + Send>;
@@ -50,14 +54,18 @@ struct Servers {
     network: Network,
     /// The time and the path of each request that arrived.
     seen: Vec<(u64, String)>,
+    /// Those of earlier releases send every file whole.
+    serves_ranges: bool,
+    /// Of the latest run, if the system can stop runs.
+    cancellation: Option<Arc<Cancellation>>,
 }
 
 impl Https for Mutex<Servers> {
-    fn send(&self, Request { path, body, .. }: Request) -> Result<Response, HttpsError> {
-        let Servers { world, network, seen } = &mut *lock(self);
+    fn send(&self, Request { path, body, range, .. }: Request) -> Result<Response, HttpsError> {
+        let Servers { world, network, seen, serves_ranges, cancellation } = &mut *lock(self);
         let (mishap, why) = (network(&path), String::new());
         let mut answer = None;
-        if matches!(mishap, None | Some(Mishap::LostResponse | Mishap::KilledAfter)) {
+        if matches!(mishap, None | Some(Mishap::LostResponse | Mishap::KilledAfter | Mishap::StoppedAfter)) {
             seen.push((world.time, path.clone()));
             let to = if is_fetch(&path) { Destination::Issuer } else { Destination::Front };
             answer = world.serve(&phone::Request {
@@ -67,6 +75,13 @@ impl Https for Mutex<Servers> {
             });
         }
         match (mishap, answer) {
+            (None, Some(file)) if *serves_ranges && range.is_some() => {
+                Ok(downloads::part_of(&file, &range.unwrap()))
+            }
+            (Some(Mishap::StoppedBefore | Mishap::StoppedAfter), _) => {
+                cancellation.as_ref().unwrap().cancel();
+                Err(HttpsError::NoResponse { why })
+            }
             (None, Some(body)) => Ok(Response {
                 status: if hint::Conflict::parse(&body).is_some() { 409 } else { 200 },
                 body: body.into(),
@@ -100,7 +115,9 @@ impl Life {
             days.iter().fold(Question::of(CHECK_INS), |it, day| it.selecting(day, Expr::column(day)));
         let jobs = [exact(Question::of(WARNINGS), &[WARNINGS.into()]), exact(coverage, &days)];
         let world = World::with_runs_of(days_per_token, jobs).with_tokens();
-        let servers = Arc::new(Mutex::new(Servers { world, network: Box::new(|_| None), seen: Vec::new() }));
+        let (network, seen) = (Box::new(|_: &str| None), Vec::new());
+        let servers = Servers { world, network, seen, serves_ranges: false, cancellation: None };
+        let servers = Arc::new(Mutex::new(servers));
         // A busy disk would take minutes over so many syncs.
         let device = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
         set_clock(START);
@@ -121,6 +138,14 @@ impl Life {
         life.opt_in();
         life.run_at(START);
         life
+    }
+
+    /// The system can stop its later runs, and its servers send files in parts.
+    fn stoppable(self) -> Self {
+        let mut servers = lock(&self.servers);
+        (servers.cancellation, servers.serves_ranges) = (Some(Arc::default()), true);
+        drop(servers);
+        self
     }
 
     fn opt_in(&self) {
@@ -173,10 +198,20 @@ impl Life {
     fn run_at(&mut self, time: u64) -> Option<DailyWork> {
         self.go_to(time);
         self.runs.push(time);
+        let holders = Arc::strong_count(&self.servers);
         let tally = self.open();
         self.warn(&tally);
-        let work =
-            catch_unwind(AssertUnwindSafe(|| tally.do_daily_work(Some(self.servers.clone()), false, 20)));
+        let cancellation = lock(&self.servers).cancellation.as_mut().map(|it| {
+            *it = Arc::default();
+            it.clone()
+        });
+        let run = || tally.do_daily_work(Some(self.servers.clone()), false, 20, None, cancellation);
+        let work = catch_unwind(AssertUnwindSafe(run));
+        drop(tally);
+        // For any request that a stop has left behind.
+        while Arc::strong_count(&self.servers) > holders {
+            std::thread::yield_now();
+        }
         let work = work.inspect_err(|panic| assert!(panic.is::<Mishap>())).ok()?;
         self.days_lost += work.check_in.as_ref().map_or(0, |it| it.days_lost);
         assert!((1..=2 * DAY).contains(&work.seconds_until_next_run));

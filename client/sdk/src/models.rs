@@ -7,11 +7,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use phone::{CheckedModel, Phone, Request};
+use phone::{CheckedModel, Phone};
 use protocol::Hash;
 
 use crate::{
     Tally, TallyError,
+    download::{PARTIAL, partial_name},
     folder::Folder,
     session::{BUSY, Session},
 };
@@ -22,10 +23,8 @@ const PINNED: &str = "pinned-";
 /// An empty file for each attached model's file that has come, whether or not there was room to keep it.
 const FETCHED: &str = "fetched-";
 const VERSION_COLUMN: &str = "model_version";
-/// The largest blob that a ledger stores.
-const MAX_FILE_BYTES: usize = 64 << 20;
 /// The free space that a model must leave, so that the phone can still write its state and its history.
-const SPARE_BYTES: u64 = 4 << 20;
+pub(crate) const SPARE_BYTES: u64 = 4 << 20;
 
 /// A classifier whose every file has just been hashed and found in the ledger.
 #[derive(uniffi::Record)]
@@ -84,8 +83,9 @@ impl Tally {
         let Some(wanted) = wanted else { return Ok(None) };
         // Files that the offer no longer names can never be loaded, and the new ones may need their room.
         let named = offered.iter().chain(&attached).flat_map(|model| model.files.values());
-        let kept: BTreeSet<_> = named.flat_map(|hash| [file_name(hash), fetched_name(hash)]).collect();
-        let is_ours = |name: &str| name.starts_with(PREFIX) || name.starts_with(FETCHED);
+        let kept: BTreeSet<_> =
+            named.flat_map(|hash| [file_name(hash), fetched_name(hash), partial_name(hash)]).collect();
+        let is_ours = |name: &str| [PREFIX, FETCHED, PARTIAL].iter().any(|start| name.starts_with(start));
         self.folder.remove(|name| is_ours(name) && !kept.contains(name))?;
         let pins = self.folder.names(|name| name.starts_with(PINNED))?;
         let pinned = offered.iter().filter(|it| !is_apps_call && pins.contains(&pin_name(it.version)));
@@ -183,8 +183,7 @@ impl Tally {
         if self.folder.read(&file_name(hash)).ok().flatten().is_some_and(|held| Hash::of(&held) == *hash) {
             return Ok(None);
         }
-        let request = Request::get(format!("/v1/blobs/{hash}"), MAX_FILE_BYTES);
-        let file = session.send(&request).filter(|file| Hash::of(file) == *hash).ok_or_else(|| {
+        let file = self.download(session, hash).ok_or_else(|| {
             let problem =
                 format!("the front did not send the model's file {name} as it is logged; try again");
             TallyError::Model(session.explain(problem))

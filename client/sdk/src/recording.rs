@@ -7,7 +7,9 @@ use std::{collections::HashMap, sync::atomic::Ordering::Relaxed, time::Duration}
 
 use phone::{Change, ColumnError, Columns, Event, WARNINGS, Warning, WarningId};
 
-use crate::{RecordingError, RecordingErrorKind, Tally, TallyError, schedule::now};
+use crate::{
+    RecordingError, RecordingErrorKind, Tally, TallyError, https::is_within_a_request, schedule::now,
+};
 
 /// How long a flush waits for a task to end. It is less than a request is given, since the request may be waiting for the flush.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(20);
@@ -141,7 +143,7 @@ impl Tally {
         if self.store.is_forked() {
             return Err(TallyError::InUse);
         }
-        if self.store.is_paused_by_caller() {
+        if self.store.is_paused_by_caller() || is_within_a_request() {
             // The call comes from within `Https.send`, so the operator sees how long it takes.
             return Ok(self.flush_in_fixed_time().1?);
         }

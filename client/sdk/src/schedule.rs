@@ -56,15 +56,13 @@ pub(crate) fn on_since() -> u64 {
     now().saturating_sub(clock_gettime(SINCE_BOOT).tv_sec.unsigned_abs())
 }
 
-/// Returns what waits for `time`, on whichever thread calls it.
-pub(crate) fn pause(time: Duration) -> impl FnOnce() {
+/// How long a pause of `time` takes: no time, on a test's thread whose clock is set.
+pub(crate) fn real_length(time: Duration) -> Duration {
     #[cfg(test)]
-    let time = CLOCK.get().map_or(time, |_| Duration::ZERO);
-    move || std::thread::sleep(time)
-}
-
-pub(crate) fn pause_for(time: Duration) {
-    pause(time)();
+    if CLOCK.get().is_some() {
+        return Duration::ZERO;
+    }
+    time
 }
 
 pub(crate) fn random_below(bound: u64) -> u64 {

@@ -9,12 +9,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use phone::{Fate, Request, Response};
+use phone::Fate;
 use protocol::Slot;
 
 use crate::{
     Https, HttpsError, Tally,
-    https::{fetch, is_within_a_request},
+    https::{Call, is_within_a_request},
+    limit::Limit,
     store::{Pause, lock},
     timetable::Timetable,
 };
@@ -44,6 +45,7 @@ pub(crate) struct Session<'a> {
     pub has_flushed: Cell<bool>,
     /// Whether the app has asked for a model, which alone needs no consent.
     pub is_for_models: Cell<bool>,
+    pub limit: Limit,
     /// Once it has been read.
     pub timetable: Cell<Option<Timetable>>,
     /// How long it has waited since it last wrote what the app recorded.
@@ -62,6 +64,16 @@ impl Tally {
     /// Waits for any other session, but not for the issuer. That knows the account, and by holding back its answer it could
     /// choose the moment of the upload.
     pub(crate) fn session_for_upload(&self) -> Option<Session<'_>> {
+        self.session_unless(&|| self.awaits_issuer.load(Relaxed))
+    }
+
+    /// Waits for any other session, until `limit` is reached.
+    pub(crate) fn session_within(&self, limit: &Limit) -> Option<Session<'_>> {
+        let session = (!is_within_a_request()).then(|| self.session_unless(&|| limit.is_reached()))??;
+        Some(Session { limit: limit.clone(), ..session })
+    }
+
+    fn session_unless(&self, gives_up: &dyn Fn() -> bool) -> Option<Session<'_>> {
         self.store.check_process();
         loop {
             match self.https.try_lock() {
@@ -69,11 +81,7 @@ impl Tally {
                 Err(TryLockError::Poisoned(poisoned)) => {
                     return Some(self.session_with(poisoned.into_inner()));
                 }
-                Err(TryLockError::WouldBlock)
-                    if self.awaits_issuer.load(Relaxed) || is_within_a_request() =>
-                {
-                    return None;
-                }
+                Err(TryLockError::WouldBlock) if gives_up() || is_within_a_request() => return None,
                 Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(10)),
             }
         }
@@ -89,6 +97,7 @@ impl Tally {
             has_flushed: Cell::new(false),
             deadline: Cell::new(Instant::now() + PATIENCE),
             is_for_models: Cell::new(false),
+            limit: Limit::default(),
             timetable: Cell::new(None),
             waited: Cell::default(),
             tally: self,
@@ -98,22 +107,18 @@ impl Tally {
 }
 
 impl Session<'_> {
-    /// Sends `request` to the relay or front.
-    pub fn send(&self, request: &Request) -> Response {
-        self.send_through(self.front(), request).ok()
+    /// Reaches the relay or front.
+    pub fn front(&self) -> &Arc<dyn Https> {
+        &self.https
     }
 
-    pub fn front(&self) -> &dyn Https {
-        &**self.https
-    }
-
-    pub fn send_through(&self, https: &dyn Https, request: &Request) -> Result<Bytes, HttpsError> {
+    pub fn send(&self, https: &Arc<dyn Https>, call: Call) -> Result<Bytes, HttpsError> {
         if !self.is_for_models.get() && self.tally.is_opted_out() {
             return Err(HttpsError::NotSent { why: "the user has opted out".into() });
         }
         let is_late = Instant::now() >= self.deadline.get();
         let too_slow = || HttpsError::NotSent { why: "the server is too slow".into() };
-        let fetched = if is_late { Err(too_slow()) } else { self.waiting(|| fetch(https, request)) };
+        let fetched = if is_late { Err(too_slow()) } else { self.waiting(|| self.limit.fetch(https, call)) };
         self.note_answer(&fetched);
         let body = fetched?;
         self.deadline

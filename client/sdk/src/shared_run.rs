@@ -14,10 +14,13 @@ use std::{io, panic::resume_unwind, thread, time::Duration};
 use crate::{
     CheckIn, HttpsError, Tally,
     daily_work::Run,
-    https::fetch,
-    schedule::{now, pause, random_below},
+    https::Call,
+    schedule::{now, random_below, real_length},
     session::Session,
 };
+
+/// What a fetch is left before the run's deadline: enough to connect and ask twice, on a slow network.
+const FETCH_TIME: Duration = Duration::from_secs(6);
 
 impl Tally {
     /// Returns what `check_in` did, and how the fetch ended.
@@ -31,15 +34,15 @@ impl Tally {
         self.awaits_issuer.store(true, std::sync::atomic::Ordering::Relaxed);
         let order = self.phone_in_fixed_time().order_tokens(now());
         let requests = order.as_ref().map(phone::TokenOrder::requests).unwrap_or_default();
-        let delay = pause(Duration::from_millis(random_below(run.spare.as_millis() as u64)));
+        let delay = real_length(draw_delay(run));
         let send = |request| match run.issuer.filter(|_| !has_withdrawn()) {
-            Some(issuer) => fetch(issuer, request),
+            Some(issuer) => run.limit.fetch(issuer, Call::of(request)),
             None => Err(HttpsError::NotSent { why: "the user has withdrawn consent".into() }),
         };
         let (checked_in, answers) = self.with_issuer(session, || {
             thread::scope(|threads| {
                 let fetching = threads.spawn(|| {
-                    delay();
+                    run.limit.sleep(delay);
                     requests.iter().map(send).collect::<Vec<_>>()
                 });
                 (check_in(), session.waiting(|| fetching.join()).unwrap_or_else(|panic| resume_unwind(panic)))
@@ -51,6 +54,14 @@ impl Tally {
         let fetched = order.and_then(|order| self.phone_in_fixed_time().receive_tokens(order, responses));
         Ok((checked_in, CheckIn::of(fetched, 0, session)))
     }
+}
+
+/// How long the fetch waits. It must end before the deadline, since such a phone has only three runs in which to get its token.
+fn draw_delay(run: Run) -> Duration {
+    let left = run.limit.time_left();
+    // However short the run, the fetch has a moment of its own.
+    let latest = run.spare.min(left.saturating_sub(FETCH_TIME).max(left / 4));
+    Duration::from_millis(random_below((latest.as_millis() as u64).max(1)))
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Extension, Router,
+    body::Body,
     extract::{Path, State},
     response::{IntoResponse, Response},
     routing::get,
@@ -12,13 +13,13 @@ use axum::{
 use bytes::Bytes;
 use digests::{Answer, Inquiry, Proof};
 use http::{
-    Method, Uri,
+    HeaderMap, HeaderName, Method, Uri,
     header::{CACHE_CONTROL, CONTENT_TYPE},
 };
 use ledger_client::Visibility;
 use log_copy::TilePath;
 use protocol::{Hash, decode, encode, service::RELAY_CHECKPOINT_PATH};
-use serving::Kept;
+use serving::{Kept, part_of};
 use tokio::{sync::Semaphore, time::timeout};
 use transport::{Problem, StatusCode};
 
@@ -29,6 +30,8 @@ use crate::{
     mirror::{Log, Mirror},
 };
 
+const IMMUTABLE: [(HeaderName, &str); 2] =
+    [(CONTENT_TYPE, "application/octet-stream"), (CACHE_CONTROL, "max-age=604800, immutable")];
 const FETCH_WAIT: Duration = Duration::from_secs(2);
 /// A host may have to read a list, and have its entry witnessed. After this long the next is asked as well.
 const USUAL_INQUIRY: Duration = Duration::from_secs(3);
@@ -126,9 +129,14 @@ async fn verdict(State(shared): State<Shared>, uri: Uri) -> Result<Response, Pro
     Ok(([(CACHE_CONTROL, "no-store")], encode(&answer)).into_response())
 }
 
-async fn blob(State(shared): State<Shared>, Path(hash): Path<Hash>) -> Result<Response, Problem> {
+async fn blob(
+    State(shared): State<Shared>,
+    Path(hash): Path<Hash>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    // Only of this copy, since a part is charged for its own length and holds the whole.
     if let Some(blob) = shared.blobs.kept_copy(Visibility::Public, &hash) {
-        return Ok(kept(blob));
+        return Ok((Extension(Kept), IMMUTABLE, part_of(blob, &headers).map(Body::from)).into_response());
     }
     let overloaded = |_| Problem::unavailable("overloaded", "too many blobs are being fetched; try again");
     let turn =
@@ -177,6 +185,5 @@ fn kept(body: Bytes) -> Response {
 }
 
 fn immutable(body: impl Into<Bytes>) -> Response {
-    let headers = [(CONTENT_TYPE, "application/octet-stream"), (CACHE_CONTROL, "max-age=604800, immutable")];
-    (headers, body.into()).into_response()
+    (IMMUTABLE, body.into()).into_response()
 }

@@ -1,4 +1,4 @@
-//! What a phone may ask. Only a request's method, path and body are looked at.
+//! What a phone may ask. Only a request's method, path, body and range are looked at.
 
 use std::{
     convert::identity,
@@ -106,7 +106,8 @@ impl Phones {
         match path.strip_prefix("/v1/view/") {
             _ if request.body().is_unwelcome() => Err(overloaded()),
             Some(since) => reads::view(&self.mirror.shown(), since),
-            None => reads::other(&self.mirror.shown(), path).map(|answer| self.drain.until_written(answer)),
+            None => reads::other(&self.mirror.shown(), path, request.headers())
+                .map(|answer| self.drain.until_written(answer)),
         }
     }
 

@@ -4,12 +4,12 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use http::{
-    HeaderValue,
+    HeaderMap, HeaderValue,
     header::{CACHE_CONTROL, CONTENT_TYPE},
 };
 use ohttp_codec::KeyConfig;
 use protocol::encode;
-use serving::Kept;
+use serving::{Kept, part_of};
 use transport::Problem;
 
 use crate::{Response, shown::Shown};
@@ -20,12 +20,12 @@ pub(crate) fn view(shown: &Shown, since: &str) -> Result<Response, Problem> {
 }
 
 /// Any read but a view.
-pub(crate) fn other(shown: &Shown, path: &str) -> Result<Response, Problem> {
+pub(crate) fn other(shown: &Shown, path: &str, headers: &HeaderMap) -> Result<Response, Problem> {
     if let Some(hash) = path.strip_prefix("/v1/blobs/") {
         let unnamed =
             || Problem::not_found("no_such_blob", "a relay has only the blobs that its offer names");
         let mut blob =
-            Response::new(shown.blob(&hash.parse().map_err(|_| no_such_path())?).ok_or_else(unnamed)?);
+            part_of(shown.blob(&hash.parse().map_err(|_| no_such_path())?).ok_or_else(unnamed)?, headers);
         blob.extensions_mut().insert(Kept);
         Ok(blob)
     } else if let Some(rest) = path.strip_prefix("/v1/entry/") {

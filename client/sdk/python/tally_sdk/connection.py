@@ -26,6 +26,7 @@ _IDLE_SECONDS = 10
 _FAILOVER_SECONDS = 3
 # A server that has failed a request is tried last for this long. That covers a check-in's retries, and cannot mark the next.
 _AVOID_SECONDS = 600
+_GOOD = (http.HTTPStatus.OK, http.HTTPStatus.PARTIAL_CONTENT)
 
 
 def read_deployment(folder: str | os.PathLike[str]) -> Deployment:
@@ -72,6 +73,8 @@ class _Connection(Https):
         headers = {"User-Agent": "tally"}
         if request.body is not None:
             headers["Content-Type"] = request.content_type
+        if request.range is not None:
+            headers["Range"] = request.range
         if self._credential is not None:
             credential = self._credential().strip()
             # `http.client` would refuse it too, with the credential in its message, and apps log that.
@@ -129,8 +132,8 @@ class _Connection(Https):
                 if answer.length and len(body) <= request.max_response_bytes:
                     # Tally would take a body that was cut short for a forgery.
                     raise http.client.IncompleteRead(b"", answer.length)
-                can_be_reused = answer.status == 200 and not answer.will_close and answer.isclosed()
-        if answer.status != 200:
+                can_be_reused = answer.status in _GOOD and not answer.will_close and answer.isclosed()
+        if answer.status not in _GOOD:
             self._failed_at[self._address] = time.time()
         if not can_be_reused:
             self._close()

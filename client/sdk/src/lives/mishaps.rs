@@ -20,15 +20,25 @@ fn publish_model(life: &Life, version: u32) {
 
 #[test]
 fn every_warning_is_counted_once_or_held_or_reported_lost_whatever_goes_wrong() {
+    live_through(&[NoConnection, LostRequest, LostResponse, KilledBefore, KilledAfter], |life| life);
+}
+
+#[test]
+fn every_warning_is_counted_once_or_held_or_reported_lost_though_runs_are_also_stopped() {
+    let all = &[NoConnection, LostRequest, LostResponse, KilledAfter, StoppedBefore, StoppedAfter];
+    live_through(all, Life::stoppable);
+}
+
+/// Sixteen lives, in which each of `all` befalls one request in twelve.
+fn live_through(all: &'static [Mishap], prepare: fn(Life) -> Life) {
     for seed in 0..16 {
         // With runs of four days, the phone has no due day to draw.
-        let mut life = Life::installed(RunLength::try_from(4).unwrap());
+        let mut life = prepare(Life::installed(RunLength::try_from(4).unwrap()));
         life.opt_in();
         let (mut dice, mut time) = (ChaCha8Rng::seed_from_u64(seed), START);
         let mut missing = 0;
         for version in 1..=8 {
             let mut faults = ChaCha8Rng::seed_from_u64(dice.random());
-            let all = [NoConnection, LostRequest, LostResponse, KilledBefore, KilledAfter];
             life.set_network(move |_| all.get(faults.random_range(0..12)).copied());
             publish_model(&life, version);
             for _ in 0..8 {
@@ -207,19 +217,6 @@ fn ap40_no_damage_to_the_end_of_the_state_passes_for_a_restore() {
         assert!(life.open().store.phone().token_stock(at(day, 9)).days > 0, "{from_end}");
     }
     assert_eq!((code(life.run_at(at(6, 8))), life.totals()[0]), ("saved".into(), 7));
-}
-
-#[test]
-#[should_panic(expected = "the run outlasted its time")]
-fn known_issue_kd25_a_run_begins_no_request_once_its_spare_seconds_are_used_up() {
-    let (mut life, mut time) = (Life::new(), at(1, 8));
-    life.set_network(move |_| {
-        time += 25;
-        set_clock(time);
-        None
-    });
-    life.run_at(at(1, 8));
-    assert_eq!(crate::schedule::now(), at(1, 8) + 25, "the run outlasted its time");
 }
 
 #[test]

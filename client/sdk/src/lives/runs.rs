@@ -18,7 +18,7 @@ fn live_with_outages(runs: impl IntoIterator<Item = (u64, bool)>) -> Life {
         life.befall("/", (!has_network).then_some(Mishap::NoConnection));
         if !has_network {
             life.go_to(time);
-            life.open().do_daily_work(Some(life.servers.clone()), false, 20);
+            life.open().do_daily_work(Some(life.servers.clone()), false, 20, None, None);
             continue;
         }
         life.go_to(time);

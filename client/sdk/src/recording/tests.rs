@@ -484,7 +484,7 @@ fn a_phone_records_nothing_and_makes_no_request_until_it_opts_in_nor_after_it_op
     let issuer = || Arc::new(Unreachable(Box::new(|| panic!("the issuer was called"))));
     let daily_requests = |always_update_model| {
         tally.test_make_check_in_due().unwrap();
-        tally.do_daily_work(Some(issuer()), always_update_model, 0);
+        tally.do_daily_work(Some(issuer()), always_update_model, 0, None, None);
         requests.swap(0, Relaxed)
     };
     let assert_is_silent = || {
@@ -509,7 +509,7 @@ fn a_history_or_a_timetable_that_cannot_be_read_is_begun_anew() {
         // A link to itself, which no read can follow.
         std::os::unix::fs::symlink(name, handset.folder().join(name)).unwrap();
     }
-    assert_eq!(tally.do_daily_work(None, false, 0).problem, None);
+    assert_eq!(tally.do_daily_work(None, false, 0, None, None).problem, None);
     let sent = phone::Disclosure { slot: protocol::Slot(1), readers: Vec::new(), answers: Vec::new() };
     crate::history::add(&tally.folder, &sent.padded(0)).unwrap();
     assert_eq!(tally.history().unwrap().len(), 1);
@@ -648,7 +648,10 @@ fn k20f_a_task_that_is_begun_within_a_request_says_busy() {
     check_in_with(|tally| {
         let issuer = Arc::new(Unreachable(Box::new(|| ())));
         assert_eq!([tally.check_in().code, tally.fetch_tokens(issuer).code], ["busy"; 2]);
-        assert!(tally.do_daily_work(None, false, 0).problem.is_some() && tally.update_model(None).is_err());
+        assert!(
+            tally.do_daily_work(None, false, 0, None, None).problem.is_some()
+                && tally.update_model(None).is_err()
+        );
     });
 }
 

@@ -8,8 +8,9 @@ use std::{
 use protocol::RunLength;
 
 use crate::{
-    DailyWork,
+    DailyWork, Https,
     daily_work::Run,
+    limit::Limit,
     schedule::{DAY, now, set_clock},
     test_app::{is_fetch, open},
     timetable::Timetable,
@@ -34,9 +35,9 @@ fn lone_runs<const N: usize>(
             .change_timetable(&tally.session().unwrap(), |it| *it = Timetable::new(now() - 7 * DAY, false))
             .unwrap();
         let (mut work, spare) = (DailyWork::default(), Duration::from_secs(spare_seconds));
-        tally
-            .do_due_tasks(Run { issuer: Some(&*servers), always_update_model: false, spare }, &mut work)
-            .unwrap();
+        let (issuer, limit): (Arc<dyn Https>, _) = (servers.clone(), &Limit::default());
+        let run = Run { issuer: Some(&issuer), always_update_model: false, spare, limit };
+        tally.do_due_tasks(run, &mut work).unwrap();
         work
     })
 }
@@ -92,4 +93,25 @@ fn the_days_last_run_spends_its_spare_time_on_getting_a_verdict() {
     let uploads = Mutex::new(0..);
     let work = lone_run(20, move |path| path != "/v1/upload" || uploads.lock().unwrap().next() > Some(0));
     assert_eq!(codes(work)[0], "saved");
+}
+
+#[test]
+fn a_fetch_leaves_in_time_for_the_deadline_and_is_spread_over_what_that_allows() {
+    let latest = |spare, deadline: Option<u64>| {
+        let (spare, limit) =
+            (Duration::from_secs(spare), &Limit::new(deadline.map(Duration::from_secs), None));
+        let run = Run { issuer: None, always_update_model: false, spare, limit };
+        (0..1000).map(|_| super::draw_delay(run)).max().unwrap().as_secs_f64()
+    };
+    for (spare, deadline, most) in [(20, 24, 18.0), (300, 30, 24.0), (20, 4, 1.0), (20, 0, 0.0)] {
+        assert!(latest(spare, Some(deadline)) <= most, "{spare} spare seconds of {deadline}");
+    }
+    for (spare, deadline, most) in
+        [(300, None, 300.0), (300, Some(9000), 300.0), (90_000, Some(9006), 9000.0)]
+    {
+        assert!(
+            (0.9 * most..=most).contains(&latest(spare, deadline)),
+            "{spare} spare seconds of {deadline:?}"
+        );
+    }
 }

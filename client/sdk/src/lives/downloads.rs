@@ -1,0 +1,115 @@
+//! Wherever a model's download is cut off.
+
+use std::fs;
+
+use super::{Mishap::*, *};
+use crate::{
+    download::{PART_BYTES, PARTIAL, partial_name},
+    models::SPARE_BYTES,
+};
+
+/// As a server that follows RFC 9110 answers.
+pub fn part_of(file: &[u8], range: &str) -> Response {
+    let (first, last) = range.strip_prefix("bytes=").unwrap().split_once('-').unwrap();
+    let (first, last): (usize, usize) = (first.parse().unwrap(), last.parse().unwrap());
+    let body = file.get(first..file.len().min(last + 1)).unwrap_or_default().to_vec();
+    Response { status: if body.is_empty() { 416 } else { 206 }, body }
+}
+
+/// Offers only a model of one file, in which no two parts are alike, and returns that file.
+pub fn publish(life: &Life, version: u32, bytes: usize) -> Vec<u8> {
+    let file = Vec::from_iter((0..bytes).map(|at| (at % 251) as u8 ^ version as u8));
+    let world = &mut lock(&life.servers).world;
+    let model = protocol::Model { version, files: [("weights".into(), world.blob(&file))].into() };
+    world.offer.models = vec![world.log(protocol::Entry::Model(model))];
+    file
+}
+
+/// In each run, `mishap` befalls the second request for a part.
+fn cut_off_each_download(life: &Life, mishap: Mishap) {
+    let mut parts = 0..;
+    life.set_network(move |path| {
+        (path.starts_with("/v1/blobs") && parts.next().unwrap() % 2 == 1).then_some(mishap)
+    });
+}
+
+fn loaded(life: &Life) -> Option<Vec<u8>> {
+    life.open().load_model(None).ok()?.files.into_values().next()
+}
+
+fn partial_files(life: &Life) -> Vec<String> {
+    life.open().folder.names(|name| name.starts_with(PARTIAL)).unwrap()
+}
+
+#[test]
+fn a_download_that_is_cut_off_in_every_run_gets_each_part_once() {
+    for mishap in [LostRequest, KilledBefore, StoppedBefore] {
+        for bytes in [0, 1, PART_BYTES, PART_BYTES + 1, PART_BYTES + 2, 3 * PART_BYTES, 4 * PART_BYTES - 1] {
+            let mut life = Life::new().stoppable();
+            let (file, parts) = (publish(&life, 1, bytes), bytes.div_ceil(PART_BYTES).max(1));
+            cut_off_each_download(&life, mishap);
+            (0..parts).for_each(|run| _ = life.run_at(at(1, run as u64)));
+            assert!(loaded(&life) == Some(file), "{bytes} bytes");
+            assert!(life.times_of("/v1/blobs").len() <= parts && partial_files(&life).is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_partial_file_that_is_torn_damaged_or_too_long_costs_one_try_at_most() {
+    let damages: [fn(&mut Vec<u8>); 3] =
+        [|it| it.push(0), |it| it[9] ^= 1, |it| it.resize(9 * PART_BYTES, 0)];
+    for (damage, tries) in damages.into_iter().zip([1, 2, 2]) {
+        let mut life = Life::new().stoppable();
+        let file = publish(&life, 1, 3 * PART_BYTES);
+        let mut partial = file[..PART_BYTES].to_vec();
+        damage(&mut partial);
+        fs::write(life.path("app").join(partial_name(&protocol::Hash::of(&file))), partial).unwrap();
+        for run in 1..=tries {
+            assert_eq!(loaded(&life), None);
+            life.run_at(at(1, run));
+        }
+        assert!(loaded(&life) == Some(file));
+    }
+}
+
+#[test]
+fn a_download_carries_on_at_a_server_that_ignores_ranges_and_is_dropped_for_a_newer_model() {
+    let mut life = Life::new().stoppable();
+    let file = publish(&life, 1, 3 * PART_BYTES);
+    cut_off_each_download(&life, LostRequest);
+    life.run_at(at(1, 1));
+    assert_eq!(partial_files(&life).len(), 1);
+    lock(&life.servers).serves_ranges = false;
+    life.run_at(at(1, 2));
+    assert!(loaded(&life) == Some(file) && partial_files(&life).is_empty());
+
+    lock(&life.servers).serves_ranges = true;
+    for version in [2, 3] {
+        let file = publish(&life, version, 3 * PART_BYTES);
+        cut_off_each_download(&life, LostRequest);
+        life.run_at(at(version.into(), 1));
+        assert_eq!(partial_files(&life), [partial_name(&protocol::Hash::of(&file))]);
+    }
+}
+
+#[test]
+fn parts_leave_the_phone_its_spare_room_and_a_model_that_fits_only_alone_still_comes() {
+    let mut life = Life::new().stoppable();
+    fs::write(life.path("app.quota"), (7 << 20).to_string()).unwrap();
+    publish(&life, 1, 2 << 20);
+    life.run_at(at(1, 8));
+    let (file, mut parts) = {
+        let older = lock(&life.servers).world.offer.models.clone();
+        let file = publish(&life, 2, 2 << 20);
+        lock(&life.servers).world.offer.models.extend(older);
+        (file, 0..)
+    };
+    life.set_network(move |path| {
+        (path.starts_with("/v1/blobs") && parts.next() == Some(7)).then_some(LostRequest)
+    });
+    life.run_at(at(2, 8));
+    assert!(life.open().folder.free_bytes().unwrap() >= SPARE_BYTES && partial_files(&life).len() == 1);
+    life.run_at(at(2, 9));
+    assert!(loaded(&life) == Some(file));
+}
