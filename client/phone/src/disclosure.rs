@@ -122,11 +122,8 @@ impl PaddedDisclosure {
         agenda: &Agenda<'_>,
     ) {
         let (mut told, mut room) = (Told::new(), ANSWER_BYTES);
-        for Answered { item, section, job, question, .. } in &agenda.answered {
-            let mut cohorts = Vec::new();
-            verified.offer.layout().read(&metered.record, *section, |cohort, counts| {
-                cohorts.push(Cohort::of(job, cohort, counts, &verified.known, question.rollup));
-            });
+        for answered @ Answered { item, job, .. } in &agenda.answered {
+            let cohorts = Cohort::all_in(&metered.record, answered, verified);
             told.push((*item, metered.held_back.contains(&job.id()), cohorts));
             room += ANSWER_BYTES
                 + FIELD_BYTES * job.max_cohorts as usize * (job.dimensions.len() + job.columns());
@@ -160,6 +157,15 @@ impl PaddedDisclosure {
 }
 
 impl Cohort {
+    /// Those in one job's section of `record`.
+    pub(crate) fn all_in(record: &[u8], answered: &Answered<'_>, verified: &Verified) -> Vec<Self> {
+        let mut cohorts = Vec::new();
+        verified.offer.layout().read(record, answered.section, |cohort, counts| {
+            cohorts.push(Self::of(answered.job, cohort, counts, &verified.known, answered.question.rollup));
+        });
+        cohorts
+    }
+
     fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known, rollup: bool) -> Self {
         let positions = job.positions(cohort.number().unwrap_or_default());
         let labels = job.dimensions.iter().zip(positions).filter_map(|(dimension, position)| {

@@ -13,7 +13,7 @@ pub(crate) struct Head {
     pub checkpoint: Checkpoint,
     /// The latest witnessed time that the phone believed.
     pub time: u64,
-    note: String,
+    pub note: String,
     file: Bytes,
 }
 

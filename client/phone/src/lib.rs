@@ -44,6 +44,7 @@ mod disclosure;
 mod endorsements;
 mod event;
 mod evidence;
+mod facts;
 mod head;
 mod inquiry;
 mod issuing;
@@ -71,6 +72,7 @@ mod state;
 mod storage;
 mod tables;
 mod tokens;
+mod trial;
 mod upload;
 mod validation;
 mod vault;
@@ -85,6 +87,7 @@ pub use event::{
     WARNINGS_SEEN, Warning, WarningId,
 };
 pub use evidence::{Evidence, Finding};
+pub use facts::Facts;
 pub use issuing::TokenOrder;
 pub use limits::{Excess, Limits, work};
 pub use meter::{Admitted, HeldBack, Meter};

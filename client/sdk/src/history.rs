@@ -154,7 +154,7 @@ fn explain(answer: &Answer) -> Vec<String> {
     [format!("{question}, it said:")].into_iter().chain(said).chain(zeroed).chain([terms]).collect()
 }
 
-fn counts(Cohort { labels, counts }: &Cohort) -> String {
+pub(crate) fn counts(Cohort { labels, counts }: &Cohort) -> String {
     let label = |(column, value): &(String, Value)| match value {
         Value::Name(name) => format!("{column} {name}"),
         Value::Integer(integer) => format!("{column} {integer}"),

@@ -29,6 +29,7 @@ mod tally;
 mod test_app;
 mod timetable;
 mod vault;
+mod verification;
 mod withdrawals;
 
 // The phone's tests' operator.
@@ -54,5 +55,6 @@ pub use recording::{Action, Row, Value};
 pub use schedule::{seconds_until_next_check_in, seconds_until_retry};
 pub use tally::Tally;
 pub use vault::{Vault, VaultError, vault_in_folder};
+pub use verification::{EndorsedBuild, OfferedJob, Verification};
 
 uniffi::setup_scaffolding!();

@@ -8,7 +8,7 @@ use std::{collections::HashMap, sync::atomic::Ordering::Relaxed, time::Duration}
 use phone::{Change, ColumnError, Columns, Event, WARNINGS, Warning, WarningId};
 
 use crate::{
-    RecordingError, RecordingErrorKind, Tally, TallyError, https::is_within_a_request, schedule::now,
+    RecordingError, RecordingErrorKind, Tally, TallyError, history, https::is_within_a_request, schedule::now,
 };
 
 /// How long a flush waits for a task to end. It is less than a request is given, since the request may be waiting for the flush.
@@ -115,6 +115,16 @@ impl Tally {
         let row =
             |event: &Event| Row { columns: self.to_map(&table, &event.columns), action: action_of(event) };
         Ok(phone.events().filter(|event| event.table == table).map(row).collect())
+    }
+
+    /// For the app's tests: what a job would be told of the rows so far, a line for each cohort. `job` is the file that
+    /// `tally sdk job` writes. It needs no server. It throws if the phone would skip the job, or after any recording error.
+    pub fn test_counts(&self, job: Vec<u8>) -> Result<Vec<String>, TallyError> {
+        let mut phone = self.store.phone();
+        self.store.flush(&mut phone)?;
+        self.fail_on_recording_errors()?;
+        let skipped = |why| TallyError::Recording(format!("this phone would skip the job: {why}"));
+        Ok(phone.try_job(&job, now()).map_err(skipped)?.iter().map(history::counts).collect())
     }
 
     /// For the app's tests: has this phone answer the jobs that are already running. **Never call it in a released app**,

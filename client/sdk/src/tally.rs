@@ -12,7 +12,7 @@ use std::{
 use phone::{Config, Phone, Schema, WarningId};
 
 use crate::{
-    Deployment, Https, TallyError, Upload, Vault,
+    Deployment, Https, TallyError, Upload, Vault, Verification,
     folder::Folder,
     history,
     schedule::{now, on_since},
@@ -182,6 +182,13 @@ impl Tally {
     /// The last 30 uploads, newest first, to show to the user.
     pub fn history(&self) -> Result<Vec<Upload>, TallyError> {
         Ok(history::read(&self.folder))
+    }
+
+    /// What the phone verified when it last read the ledger, to show to the user. It makes no request. There is nothing before
+    /// the first reading, or after an opt-out.
+    pub fn verification(&self) -> Option<Verification> {
+        let facts = self.store.phone().facts();
+        facts.map(Verification::from)
     }
 
     /// Checkpoints that the log should not have signed, each a JSON document for `tally audit evidence`.

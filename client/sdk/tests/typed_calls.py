@@ -6,6 +6,7 @@ The argument is a deployment's public folder.
 import sys
 import tempfile
 import unittest
+from pathlib import Path
 from typing import Any, get_args
 
 import awkward
@@ -38,6 +39,20 @@ class TypedCalls(unittest.TestCase):
         ]
         self.assertEqual(warnings.test_rows(), expected)
         self.assertEqual((len(self.events.links_scanned.test_rows()), self.events.scam_reports.test_rows()), (1, []))
+
+    def test_a_test_sees_what_a_job_would_be_told(self) -> None:
+        def counts(name: str) -> list[str]:
+            return sorted(self.events.tally.test_counts(Path(name).read_bytes()))
+
+        self.assertEqual(counts("sender.job"), [])
+        for score in range(5, 9):
+            self.events.warnings.record(link_category="other", sender="group", score=score)
+        self.events.warnings.record(link_category="other", sender="contact", score=9)
+        for _ in range(2):
+            self.assertEqual(counts("sender.job"), ["sender contact: seen 1", "sender group: seen 2"])
+        self.assertRegex(counts("day.job")[0], r"^event_date \d: seen \d")
+        self.assertRaisesRegex(Exception, "naming those is turned off", counts, "domains.job")
+        self.assertRaisesRegex(Exception, "not what `tally sdk job` writes", counts, "day.sql")
 
     def test_a_refused_row_raises_only_in_the_test(self) -> None:
         mistakes: list[Any] = [10, 2**70, 7.5, "7", None, object()]

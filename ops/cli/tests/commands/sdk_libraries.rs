@@ -28,6 +28,20 @@ fn the_library_that_apps_ship_is_under_three_megabytes() {
 #[test]
 fn an_apps_own_tests_read_back_what_it_recorded() {
     let site = Site::initialised();
+    for (name, options, column) in
+        [("sender", ", max_groups_contributed = 2", "sender"), ("day", "", "event_date")]
+    {
+        let cap = if options.is_empty() { "" } else { ", contribution_bounds_per_group => (0, 2)" };
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) {column}, COUNT(*{cap}) AS seen
+            FROM warnings WHERE score > 5 GROUP BY {column}"
+        );
+        fs::write(site.path(&format!("{name}.sql")), sql).unwrap();
+        site.ok(&format!("sdk job {name}.sql {name}.job"));
+    }
+    fs::copy(repository("examples/jobs/new-scam-domains.sql"), site.path("domains.sql")).unwrap();
+    site.ok("sdk job domains.sql domains.job");
+    site.fails("sdk job day.sql sender.sql", "must end with .job");
     run(&mut python(&site, "client/sdk/tests/typed_calls.py"));
     run(&mut kotlin(&site, "typed.TypedCallsKt"));
 }
