@@ -36,9 +36,9 @@ import TallySdk
 public struct Events: Sendable {{
     public let tally: Tally
 
-    public init(folder: String, deployment: Deployment, https: Https, encapsulate: Bool = false, vault: TallySdk.Vault? = TallySdk.systemVault()) throws {{
+    public init(folder: String, deployment: Deployment, https: Https? = nil, encapsulate: Bool = false, vault: TallySdk.Vault? = TallySdk.systemVault()) throws {{
         let schema = _schemaLines.joined(separator: "\n")
-        tally = try Tally(folder: folder, deployment: deployment, schema: schema, https: https, encapsulate: encapsulate, vault: vault)
+        tally = try Tally(folder: folder, deployment: deployment, schema: schema, https: https ?? deployment.https(), encapsulate: encapsulate, vault: vault)
     }}
 {members}{types}}}
 

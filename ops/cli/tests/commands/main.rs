@@ -55,6 +55,7 @@ mod routes;
 mod running;
 mod sdk;
 mod sdk_libraries;
+mod sdk_packages;
 mod sick_fronts;
 mod sick_peers;
 mod sicknesses;

@@ -225,12 +225,12 @@ fn slot_with_time_left_today() -> Slot {
     Slot::at(Clock::system().now())
 }
 
-fn credential(site: &Site, phone: i64) -> String {
+pub fn credential(site: &Site, phone: i64) -> String {
     site.deployment().credential(&format!("p{phone}")).unwrap().reveal().to_owned()
 }
 
 /// Waits until phones that ask the relay get an offer that names the entry `id`.
-async fn wait_until_the_relay_offers(site: &Site, id: Hash) {
+pub async fn wait_until_the_relay_offers(site: &Site, id: Hash) {
     wait_until_offered(site, id).await;
     // A view starts the minute for which the relay keeps its offer. So its status is asked first, which usually saves that wait.
     let checkpoint = String::from_utf8(fetch(site, "/log/checkpoint").await.unwrap().into()).unwrap();
@@ -252,7 +252,7 @@ async fn wait_until_the_relay_offers(site: &Site, id: Hash) {
 }
 
 /// The default deployment, whose clock stands still in the present slot.
-async fn with_relay_and_tokens() -> (Site, Cluster, Slot) {
+pub async fn with_relay_and_tokens() -> (Site, Cluster, Slot) {
     generated();
     let site = Site::empty();
     let (clock, slot) = (site.path("clock.json"), slot_with_time_left_today());

@@ -1,4 +1,4 @@
-// An app's own tests, as the generated Swift allows them. `tools/check-swift` runs them. With -D MISTAKES, the compiler must
+// An app's own tests, as the generated Swift allows them. `inside` runs them. With -D MISTAKES, the compiler must
 // refuse each line that is marked. The argument is a deployment's public folder.
 import Foundation
 import TallySdk

@@ -1,0 +1,6 @@
+// Stands in for Android's class when the test runs. Everything is compiled against the real one.
+package android.app;
+
+public class Application extends android.content.Context {
+    public void onCreate() {}
+}
