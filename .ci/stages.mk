@@ -1,10 +1,10 @@
 # The stages of `make test`, which tools/ci runs. See journal/three-lanes.md.
 
-STAGES = build sdk test-tools lint fuzz enclave doctests computing waiting deadlines outside taint
+STAGES = build sdk web test-tools lint fuzz enclave doctests computing waiting deadlines outside taint
 
 cores := $(shell nproc)
 ifeq ($(shell [ $(cores) -ge 8 ] && echo many),many)
-    # The five stages that compile run at once, and share the cores. None of them keeps all its jobs busy.
+    # The six stages that compile run at once, and share the cores. None of them keeps all its jobs busy.
     MAKEFLAGS += $(if $(filter stage-%,$(MAKECMDGOALS)),-j)
     build_jobs := $(shell echo $$(($(cores) * 5 / 8)))
     side_jobs := $(shell echo $$(($(cores) / 8 + 2)))
@@ -21,7 +21,7 @@ stage-all: $(STAGES:%=stage-%)
 $(STAGES:%=stage-%): stage-%:
 	tools/ci --stage $*
 
-stage-waiting stage-deadlines: stage-build stage-sdk stage-test-tools
+stage-waiting stage-deadlines: stage-build stage-sdk stage-web stage-test-tools
 stage-computing: stage-build stage-test-tools
 stage-doctests stage-outside: stage-build
 stage-taint: stage-build stage-enclave
@@ -39,6 +39,9 @@ build:
 
 sdk:
 	$(ASIDE) tools/build-sdk
+
+web:
+	$(ASIDE) tools/phones/web target/phones/web
 
 test-tools:
 	$(ASIDE) tools/install tests

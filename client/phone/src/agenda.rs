@@ -62,6 +62,10 @@ pub(crate) enum Skip {
     Installed,
     #[error("it began before the app was installed, and an earlier installation may have answered it today")]
     UntilTomorrow,
+    #[error(
+        "its privacy budget needs a meter, and this device cannot tell whether a backup has set that back"
+    )]
+    Meter,
     #[error("its narrow counters do not agree with its other counters or with its budget")]
     Sample,
 }
@@ -79,7 +83,8 @@ impl<'a> Agenda<'a> {
                 let question = verified.known.questions.get(&job.id()).ok_or(Skip::Newer)?;
                 let reads_domains = check_needs(job, question, config, state)?;
                 question.sample.as_ref().is_none_or(|it| it.fits(job)).then_some(()).ok_or(Skip::Sample)?;
-                let tariff = Tariff::of(job, verified.slot).map(|it| check_tariff(it, state.installed));
+                let tariff =
+                    Tariff::of(job, verified.slot).map(|it| check_tariff(it, config, state.installed));
                 answered.push(Answered {
                     item: items.len(),
                     section,
@@ -111,8 +116,8 @@ impl<'a> Agenda<'a> {
 }
 
 /// The terms that keep a job to its budget, whatever an earlier installation on this phone told it up to the slot
-/// `installed`. The meter knows nothing of that (P2).
-fn check_tariff(tariff: Tariff, installed: Option<Slot>) -> Result<Tariff, Skip> {
+/// `installed`. The meter knows nothing of that, nor of what an unnoticed restore has made it forget (P2).
+fn check_tariff(tariff: Tariff, config: &Config, installed: Option<Slot>) -> Result<Tariff, Skip> {
     match installed {
         _ if tariff.is_overdrawn() => Err(Skip::Sample),
         Some(installed) if tariff.runs.start <= installed => {
@@ -121,6 +126,7 @@ fn check_tariff(tariff: Tariff, installed: Option<Slot>) -> Result<Tariff, Skip>
             let tariff = tariff.for_new_installation().ok_or(Skip::Installed)?;
             if is_later { Ok(tariff) } else { Err(Skip::UntilTomorrow) }
         }
+        _ if !config.notices_restores() => tariff.for_new_installation().ok_or(Skip::Meter),
         _ => Ok(tariff),
     }
 }

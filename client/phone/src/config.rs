@@ -17,6 +17,7 @@ pub struct Config {
     inquires: bool,
     /// Only a simulated phone can know that.
     is_first_installation: bool,
+    notices_restores: bool,
     schema: Option<Arc<Schema>>,
     /// What hides the time that private work takes. Without one, the sizes of files are not hidden either.
     clock: Option<Arc<dyn Clock>>,
@@ -74,6 +75,12 @@ impl Config {
     /// Its user has opted in.
     pub fn first_installation(self) -> Self {
         Self { is_first_installation: true, ..self }
+    }
+
+    /// For storage that cannot tell whether it [holds a copy](crate::Storage::holds_a_copy), as in a browser. Its meter may
+    /// have gone back at any time, so the phone sends only what a job's budget pays for on every day.
+    pub fn blind_to_restores(self) -> Self {
+        Self { notices_restores: false, ..self }
     }
 
     /// For a simulated phone that keeps a [`Disclosure`](crate::Disclosure) too.
@@ -150,6 +157,10 @@ impl Config {
         self.is_first_installation
     }
 
+    pub(crate) fn notices_restores(&self) -> bool {
+        self.notices_restores
+    }
+
     pub(crate) fn clock(&self) -> Option<&dyn Clock> {
         self.clock.as_deref()
     }
@@ -167,6 +178,7 @@ impl Config {
             is_persistent: true,
             inquires: true,
             is_first_installation: false,
+            notices_restores: true,
             schema: None,
             clock: Some(Arc::new(SystemClock::default())),
         }

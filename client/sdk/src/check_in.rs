@@ -2,49 +2,17 @@
 
 use std::{io, sync::Arc};
 
-use phone::{Advice, Destination, Fate, Phone, Refusal, Step, StorageError, Verdict};
-use protocol::Slot;
+use phone::{Destination, Phone, Refusal, Step};
 
 use crate::{
-    Https, HttpsError, Tally,
+    CheckIn, Https, HttpsError, Outcome, Tally,
     folder::Folder,
-    history::{self, Ending},
     https::Call,
     schedule::{DAY, now, on_since},
     session::{BUSY, Session},
+    steps::{self, Begin},
     timetable::Timetable,
 };
-
-/// How a check-in or a fetch of tokens ended. None of it depends on what the phone counted, so it may go
-/// into the app's own metrics.
-#[derive(uniffi::Record)]
-pub struct CheckIn {
-    /// What to do next.
-    pub outcome: Outcome,
-    /// A short name that will not change, such as `saved`, `stocked`, `no-token` or `unreachable`.
-    pub code: String,
-    /// For logs.
-    pub detail: String,
-    /// How many days' uploads were given up since the last check-in, without knowing that they had counted.
-    /// If there are any, the code is never `saved`.
-    #[uniffi(default = 0)]
-    pub days_lost: u32,
-}
-
-/// What the app does after a check-in.
-#[derive(PartialEq, uniffi::Enum)]
-pub enum Outcome {
-    /// Schedule tomorrow's.
-    Done,
-    /// Call again after a pause. Nothing will be counted twice. An upload that is sealed already can get its verdict only
-    /// for seven days.
-    Retry,
-    /// The front showed something that an honest operator never would. Tell the app's maker, with the code and
-    /// any evidence, and schedule tomorrow's.
-    Report,
-}
-
-type Begin = fn(&mut Phone<Folder>, u64) -> Result<Step, Refusal>;
 
 #[uniffi::export]
 impl Tally {
@@ -105,13 +73,7 @@ impl Tally {
             result = self.exchange(session, None, Phone::check_in);
         }
         let phone = self.phone_in_fixed_time();
-        let done_through = match &result {
-            // The ledger's day may be behind the phone's, whose upload is then still to come. A ledger whose time stands
-            // still looks just like a clock that is fast.
-            Ok(_) | Err(Refusal::DayUsed) => phone.last_day().map(|last| day.min(last.0.into())),
-            Err(Refusal::OptedOut) => None,
-            Err(why) => (why.advice() != Advice::Retry).then_some(day),
-        };
+        let done_through = steps::done_through(&result, &phone, day);
         let days_lost = phone.losses();
         self.store.with_queue(|queue| queue.dropped = phone.dropped_events());
         drop(phone);
@@ -184,11 +146,9 @@ impl Tally {
                         may_have_left |= !matches!(sent, None | Some(Err(HttpsError::NotSent { .. })));
                         responses.push(sent.and_then(Result::ok));
                     }
-                    step = self.step(session, |phone| match may_have_left.then_some(responses) {
-                        responses if session.limit.is_reached() => phone.resume_stopped(responses),
-                        Some(responses) => phone.resume(responses),
-                        None => phone.resume_unsent(),
-                    })?;
+                    let responses = may_have_left.then_some(responses);
+                    step = self
+                        .step(session, |phone| steps::resume(phone, responses, session.limit.is_reached()))?;
                 }
                 Step::Done(outcome) => return Ok(outcome),
             }
@@ -201,40 +161,7 @@ impl Tally {
         session: &Session,
         take: impl FnOnce(&mut Phone<Folder>) -> Result<Step, Refusal>,
     ) -> Result<Step, Refusal> {
-        let mut phone = self.phone_in_fixed_time();
-        let step = take(&mut phone);
-        let seen = session.fates.replace(phone.fates().to_vec());
-        phone.fates().iter().filter(|it| !seen.contains(it)).for_each(|it| self.note_fate(*it));
-        let step = match step {
-            Err(Refusal::OutOfStep) if phone.is_opted_out() => return Err(Refusal::OptedOut),
-            step => step?,
-        };
-        let is_upload =
-            |request: &phone::Request| request.body.is_some() && request.to != Destination::Issuer;
-        if let (Step::Send(requests), Some(disclosure)) = (&step, phone.disclosure())
-            && requests.iter().any(is_upload)
-        {
-            // Commit point. No upload leaves that the history does not hold.
-            if let Err(why) = history::add(&self.folder, disclosure) {
-                phone.cancel_unsent()?;
-                let why = io::Error::new(why.kind(), format!("nor can the history: {why}"));
-                return Err(StorageError::Failed(phone::File::State, why).into());
-            }
-        }
-        Ok(step)
-    }
-
-    /// Tells the history what became of an upload.
-    pub(crate) fn note_fate(&self, (slot, fate): (Slot, Fate)) {
-        let ending = match fate {
-            Fate::Answered(Verdict::Saved) => Ending::Saved,
-            Fate::Answered(Verdict::Closed) => Ending::Closed,
-            Fate::Answered(Verdict::Refused) => Ending::Refused,
-            Fate::Unsent => Ending::Unsent,
-            Fate::Expired | Fate::Abandoned => return,
-        };
-        // The upload is done with either way. If this fails, the history goes on saying "unconfirmed".
-        history::confirm(&self.folder, slot, ending).ok();
+        steps::take(&mut self.phone_in_fixed_time(), &self.folder, &mut session.fates.borrow_mut(), take)
     }
 }
 
@@ -244,35 +171,7 @@ impl CheckIn {
     }
 
     pub(crate) fn of(result: Result<phone::Outcome, Refusal>, days_lost: u32, session: &Session) -> Self {
-        let (outcome, code, detail) = match result {
-            Ok(phone::Outcome::Answered { verdict: Verdict::Closed, .. }) => (
-                Outcome::Done,
-                "closed",
-                "the upload's hour has closed, and it may not have counted".to_owned(),
-            ),
-            Ok(phone::Outcome::Answered { verdict: Verdict::Refused, .. }) => (
-                Outcome::Done,
-                "refused",
-                "the upload did not count, so the next day's carries its events".to_owned(),
-            ),
-            Ok(phone::Outcome::Stocked { days }) => {
-                (Outcome::Done, "stocked", format!("the phone holds tokens for {days} days"))
-            }
-            Ok(_) if days_lost > 0 => (
-                Outcome::Done,
-                "earlier-lost",
-                "today's upload is saved, but an earlier day's may not have counted".to_owned(),
-            ),
-            Ok(_) => (Outcome::Done, "saved", "the upload is saved".to_owned()),
-            Err(refusal) => {
-                let outcome = match refusal.advice() {
-                    Advice::Retry => Outcome::Retry,
-                    Advice::Wait => Outcome::Done,
-                    Advice::Report => Outcome::Report,
-                };
-                (outcome, refusal.code(), session.explain(&refusal))
-            }
-        };
-        Self { outcome, code: code.to_owned(), detail, days_lost }
+        let failure = result.as_ref().err().and_then(|_| session.last_failure.take());
+        Self::new(result, days_lost, failure)
     }
 }

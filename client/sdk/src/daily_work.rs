@@ -9,10 +9,10 @@ use crate::{
     limit::Limit,
     schedule::{DAY, LONGEST_RETRY, now},
     session::{BUSY, Session},
+    standing::until_ledgers_midnight,
     timetable::{Standing, Task, Timetable, Tries},
 };
 
-const FILE: &str = "timetable";
 /// The least time that a run is taken to have. It fits in a background task on iOS.
 const MIN_SPARE_SECONDS: u32 = 20;
 /// Between the first two rounds of tries in a run.
@@ -147,32 +147,14 @@ impl Tally {
         if !session.has_network.get().unwrap_or_else(|| !run.limit.is_reached()) {
             self.change_timetable(session, |it| it.forget_run(before, now()))?;
         }
-        let is_done =
-            work.check_in.as_ref().is_some_and(|it| it.outcome == Outcome::Done) && !standing.is_opted_out;
-        let timetable = self.timetable(session);
-        let wait =
-            if is_done && timetable.done_through < now() / DAY { self.until_ledgers_midnight() } else { 0 };
-        Ok(timetable.next_run(standing, now() + wait))
-    }
-
-    /// How long a check-in would be in vain, because the ledger is still in the day of the last upload. Its time may be standing
-    /// still, and then leap, so this leaves half of the phone's day for more tries.
-    fn until_ledgers_midnight(&self) -> u64 {
-        let phone = self.phone_in_fixed_time();
-        let used_until = phone.last_day().map_or(0, |day| day.slots().end.time());
-        let wait = phone.checkpoint().map_or(0, |(_, time)| used_until.saturating_sub(time));
-        wait.min((DAY - now() % DAY) / 2)
+        let is_done = work.check_in.as_ref().is_some_and(|it| it.outcome == Outcome::Done);
+        Ok(self
+            .timetable(session)
+            .next_run_after(is_done, standing, || until_ledgers_midnight(&self.phone_in_fixed_time())))
     }
 
     fn standing(&self, run: Run) -> Standing {
-        let phone = self.phone_in_fixed_time();
-        Standing {
-            is_opted_out: phone.is_opted_out(),
-            pending_since: phone.pending_since().map(|time| time / DAY),
-            has_issuer: run.issuer.is_some(),
-            stock: phone.token_stock(now()),
-            days_per_token: self.config.trust().days_per_token.days(),
-        }
+        Standing::of(&self.phone_in_fixed_time(), &self.config, run.issuer.is_some())
     }
 
     fn begin_fetch(&self, session: &Session, standing: Standing) -> io::Result<()> {
@@ -241,22 +223,9 @@ impl Tally {
         Ok(())
     }
 
-    /// One that is missing, damaged or unreadable is begun anew, from what the phone's state shows.
     pub(crate) fn timetable(&self, session: &Session) -> Timetable {
-        let stored = || Timetable::from_file(&self.folder.read(FILE).ok()??);
-        let timetable = session.timetable.get().or_else(stored).unwrap_or_else(|| {
-            let phone = self.phone_in_fixed_time();
-            let last_read = phone.checkpoint().map(|(_, time)| time / DAY);
-            let last_seen = phone.last_day().map(|day| day.0.into()).or(last_read);
-            let mut timetable = match last_seen.filter(|day| *day < now() / DAY) {
-                // In earlier formats, only the daily work wrote the file.
-                Some(day) => Timetable::resumed(day, self.folder.path.join(FILE).exists()),
-                None => Timetable::new(now(), phone.last_day().is_none()),
-            };
-            // A pending upload may have been in a shared run.
-            timetable.last_shared = phone.pending_since().map_or(0, |time| time / DAY);
-            timetable
-        });
+        let timetable = session.timetable.get().or_else(|| Timetable::read(&self.folder));
+        let timetable = timetable.unwrap_or_else(|| Timetable::of(&self.phone_in_fixed_time(), &self.folder));
         session.timetable.set(Some(timetable));
         timetable
     }
@@ -270,6 +239,6 @@ impl Tally {
         let mut timetable = self.timetable(session);
         change(&mut timetable);
         session.timetable.set(Some(timetable));
-        self.folder.replace(FILE, &timetable.to_file())
+        timetable.write(&self.folder)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use phone::{Config, Limits};
+use phone::{Config, Limits, Schema};
 use protocol::Trust;
 
 use crate::{
@@ -83,6 +83,16 @@ impl Deployment {
     /// The deployment's own certificate authorities, in PEM with no other text. It is empty if all its servers have public certificates.
     pub fn authorities(&self) -> String {
         self.authorities.clone()
+    }
+}
+
+impl Deployment {
+    /// For an app that records by the schema with this text.
+    pub(crate) fn configure(&self, schema: &str, encapsulate: bool) -> Result<(Config, Schema), TallyError> {
+        let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
+        let config = self.config.clone().with_schema(schema.clone());
+        let config = if encapsulate { config.encapsulating() } else { config };
+        Ok((config, schema))
     }
 }
 

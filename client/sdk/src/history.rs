@@ -10,7 +10,8 @@ pub(crate) use self::files::{Ending, add, confirm, forget_unsent, wipe};
 use crate::folder::Folder;
 
 /// One upload. It holds this phone's own counts: show it to the user, and send it nowhere.
-#[derive(uniffi::Record)]
+#[derive(serde::Serialize, uniffi::Record)]
+#[serde(rename_all = "camelCase")]
 pub struct Upload {
     /// The start of the hour in which it was sealed, in Unix seconds.
     pub time: u64,
@@ -25,7 +26,8 @@ pub struct Upload {
 }
 
 /// What became of an upload.
-#[derive(uniffi::Enum)]
+#[derive(serde::Serialize, uniffi::Enum)]
+#[serde(rename_all = "camelCase")]
 pub enum Delivery {
     /// The phone has no receipt for it. It may have been counted.
     Unconfirmed,
@@ -38,7 +40,8 @@ pub enum Delivery {
 }
 
 /// An aggregator's build, as the public ledger lists it.
-#[derive(uniffi::Record)]
+#[derive(serde::Serialize, uniffi::Record)]
+#[serde(rename_all = "camelCase")]
 pub struct Build {
     /// The hash of its binary.
     pub measurement: String,
@@ -47,7 +50,8 @@ pub struct Build {
 }
 
 /// A job, and what it was told.
-#[derive(uniffi::Record)]
+#[derive(serde::Serialize, uniffi::Record)]
+#[serde(rename_all = "camelCase")]
 pub struct Job {
     /// Its id in the public ledger.
     pub id: String,

@@ -5,10 +5,14 @@
 
 use std::{collections::HashMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use phone::{Change, ColumnError, Columns, Event, WARNINGS, Warning, WarningId};
+use phone::{Change, ColumnError, Columns, Event, WARNINGS, WarningId};
 
 use crate::{
-    RecordingError, RecordingErrorKind, Tally, TallyError, history, https::is_within_a_request, schedule::now,
+    Action, RecordingError, RecordingErrorKind, Tally, TallyError,
+    changes::{self, Checked},
+    history,
+    https::is_within_a_request,
+    schedule::now,
 };
 
 /// How long a flush waits for a task to end. It is less than a request is given, since the request may be waiting for the flush.
@@ -29,17 +33,6 @@ pub enum Value {
     },
 }
 
-/// What the user did about a warning.
-#[derive(Clone, Copy, Debug, PartialEq, uniffi::Enum)]
-pub enum Action {
-    /// Said that the sender can be trusted.
-    Trusted,
-    /// Blocked the sender.
-    Blocked,
-    /// Reported the message.
-    Reported,
-}
-
 /// An event that waits for an upload.
 #[derive(uniffi::Record)]
 pub struct Row {
@@ -56,11 +49,7 @@ impl Tally {
     /// are unknown until the next. An integer is kept even beyond its range.
     pub fn describe(&self, columns: HashMap<String, Value>) {
         let given = to_pairs(columns);
-        self.enqueue("the phone's description", |_| {
-            let checked = self.schema.check_description(&given).map(Change::Describe);
-            // The old description is no longer true, and later rows must not be labelled with it.
-            checked.map_err(|why| (why, Some(Change::Describe(self.schema.allowed_description(&given)))))
-        });
+        self.enqueue(|_| changes::description(&self.schema, &given));
     }
 
     /// Keeps a warning for the next upload, and returns a number for it that never leaves the phone.
@@ -78,7 +67,7 @@ impl Tally {
     /// Adds to what the user did about a warning. It counts for a week, but a job that groups by the action hears of it only within
     /// three hours. A report outranks a block.
     pub fn record_action(&self, warning: u64, action: Action) {
-        self.enqueue("an action", |_| Ok(Change::Act(WarningId(warning), action.into())));
+        self.enqueue(|_| changes::action(WarningId(warning), action));
     }
 
     /// Returns once everything that was recorded before the call would survive a power cut. A thread of Tally's own
@@ -163,26 +152,13 @@ impl Tally {
 
     fn record(&self, table: &str, columns: HashMap<String, Value>) -> WarningId {
         let (id, given) = (WarningId(self.next_id.fetch_add(1, Relaxed)), to_pairs(columns));
-        let change = |columns| {
-            let event =
-                if table == WARNINGS { Warning::new(columns).into() } else { Event::new(table, columns) };
-            Change::Record(id, event.at(now()))
-        };
-        self.enqueue(&format!("a row of {table}"), |description| {
-            let checked = self.schema.check_event(table, &given, description).map(change);
-            // The phone still checks in, and must not pass for one that saw nothing.
-            checked.map_err(|why| (why, self.schema.allowed_event(table, &given, description).map(change)))
-        });
+        self.enqueue(|description| changes::event(&self.schema, id, table, &given, description));
         id
     }
 
     /// Queues the change that `check` makes, given the phone's description, or else counts why that was refused, and queues
     /// whatever part of it is allowed.
-    fn enqueue(
-        &self,
-        what: &str,
-        check: impl FnOnce(&Columns) -> Result<Change, (ColumnError, Option<Change>)>,
-    ) {
+    fn enqueue(&self, check: impl FnOnce(&Columns) -> Checked) {
         if self.store.is_forked() {
             self.forked_rows.fetch_add(1, Relaxed);
             return;
@@ -191,10 +167,7 @@ impl Tally {
             self.store.with_queue(|queue| (!queue.is_opted_out()).then(|| queue.description().clone()));
         let Some(description) = description else { return };
         // Outside the lock, since the sender of a link chooses how long this takes.
-        let (change, refusal) = match check(&description) {
-            Ok(change) => (Some(change), None),
-            Err((why, allowed)) => (allowed, Some(format!("{what} was refused: {why}"))),
-        };
+        let Checked { change, refusal } = check(&description);
         self.store.with_queue(|queue| {
             // A phone that has opted out keeps no trace of what the app tried to record.
             if let Some(message) = refusal.filter(|_| !queue.is_opted_out()) {
@@ -240,16 +213,6 @@ impl From<phone::Value> for Value {
         match value {
             phone::Value::Name(name) => Self::Name { name },
             phone::Value::Integer(integer) => Self::Integer { integer },
-        }
-    }
-}
-
-impl From<Action> for phone::Action {
-    fn from(action: Action) -> Self {
-        match action {
-            Action::Trusted => Self::Trusted,
-            Action::Blocked => Self::Blocked,
-            Action::Reported => Self::Reported,
         }
     }
 }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+#[cfg(unix)]
 use rustix::time::{ClockId, clock_gettime};
 
 /// The clock that goes on while the device sleeps.
 #[cfg(any(target_os = "linux", target_os = "android"))]
 const SINCE_BOOT: ClockId = ClockId::Boottime;
-#[cfg(not(any(target_os = "linux", target_os = "android")))]
+#[cfg(all(unix, not(any(target_os = "linux", target_os = "android"))))]
 const SINCE_BOOT: ClockId = ClockId::Monotonic;
 
 pub(crate) const DAY: u64 = 24 * 3600;
@@ -36,9 +37,14 @@ pub fn seconds_until_retry(failures: u32) -> u64 {
 }
 
 /// The phone's clock, in Unix seconds.
-#[cfg(not(test))]
+#[cfg(all(unix, not(test)))]
 pub(crate) fn now() -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+}
+
+#[cfg(target_family = "wasm")]
+pub(crate) fn now() -> u64 {
+    crate::page_clock::Page::wall_time(&crate::web::host::Worker).as_secs()
 }
 
 /// It stands at a noon unless it is [set](set_clock), so that no test meets a midnight by chance.
@@ -48,6 +54,7 @@ pub(crate) fn now() -> u64 {
 }
 
 /// Since when the device has been on, awake or asleep, by the phone's clock.
+#[cfg(unix)]
 pub(crate) fn on_since() -> u64 {
     #[cfg(test)]
     if CLOCK.get().is_some() {

@@ -174,7 +174,6 @@ impl Session<'_> {
 
     /// `problem` in words, with the network's part in it if it had one.
     pub fn explain(&self, problem: impl ToString) -> String {
-        let cause = self.last_failure.take().map(|why| format!(" ({why})"));
-        problem.to_string() + &cause.unwrap_or_default()
+        crate::steps::explain(problem, self.last_failure.take())
     }
 }

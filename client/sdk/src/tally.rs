@@ -1,7 +1,6 @@
 //! The one object that an app holds: opening it, and the user's choices.
 
 use std::{
-    io,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicU64},
@@ -16,6 +15,7 @@ use crate::{
     folder::Folder,
     history,
     schedule::{now, on_since},
+    steps::tidy_history,
     store::{Store, lock},
     vault::vault_in_home,
     withdrawals::Withdrawals,
@@ -77,9 +77,7 @@ impl Tally {
         encapsulate: bool,
         vault: Option<Arc<dyn Vault>>,
     ) -> Result<Self, TallyError> {
-        let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
-        let config = deployment.config.clone().with_schema(schema.clone());
-        let config = if encapsulate { config.encapsulating() } else { config };
+        let (config, schema) = deployment.configure(&schema, encapsulate)?;
         let (given, mut folder) = (&folder, Folder::claim((&folder).into())?);
         folder.vault = if vault.is_some() { vault } else { vault_in_home(&mut folder, given)? };
         let mut phone = Phone::open(config.clone(), folder.clone())?;
@@ -105,7 +103,7 @@ impl Tally {
             stored_domains_choice,
         };
         // Opening may have ended an upload, and the app may have been killed while it turned domains off.
-        tally.tidy_history(&tally.store.phone()).ok();
+        tidy_history(&tally.store.phone(), &tally.folder).ok();
         Ok(tally)
     }
 
@@ -134,7 +132,7 @@ impl Tally {
         }
         *stored = None;
         let named = phone.name_domains(on);
-        self.tidy_history(&phone)?;
+        tidy_history(&phone, &self.folder)?;
         named?;
         *stored = Some(phone.names_domains());
         Ok(())
@@ -200,14 +198,6 @@ impl Tally {
 }
 
 impl Tally {
-    /// Notes the uploads that ended outside a check-in. Once the user has turned domains off, none that never left may stay.
-    fn tidy_history(&self, phone: &Phone<Folder>) -> io::Result<()> {
-        phone.fates().iter().for_each(|it| self.note_fate(*it));
-        let has_withdrawn = phone::Storage::read(&mut self.folder.clone(), phone::File::NoDomains)?
-            .is_some_and(|it| it.is_empty());
-        if has_withdrawn { history::forget_unsent(&self.folder) } else { Ok(()) }
-    }
-
     /// The phone, for a caller whose timing the operator can see. He can also send the user a link, so a pause for the
     /// lock must not tell him what the app did about it. During a session, no write of a warning holds that lock.
     pub(crate) fn phone_in_fixed_time(&self) -> MutexGuard<'_, Phone<Folder>> {

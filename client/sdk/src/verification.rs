@@ -4,7 +4,8 @@ use phone::{Facts, Question};
 use protocol::CheckedJob;
 
 /// All of it is public, and none of it depends on what the phone recorded.
-#[derive(uniffi::Record)]
+#[derive(serde::Serialize, uniffi::Record)]
+#[serde(rename_all = "camelCase")]
 pub struct Verification {
     /// When the witnesses signed the ledger, in Unix seconds.
     pub time: u64,
@@ -17,7 +18,8 @@ pub struct Verification {
 }
 
 /// An aggregator's build, and who vouches for it.
-#[derive(uniffi::Record)]
+#[derive(serde::Serialize, uniffi::Record)]
+#[serde(rename_all = "camelCase")]
 pub struct EndorsedBuild {
     /// The hash of its binary.
     pub measurement: String,
@@ -28,7 +30,8 @@ pub struct EndorsedBuild {
 }
 
 /// A job, as the public ledger lists it.
-#[derive(uniffi::Record)]
+#[derive(serde::Serialize, uniffi::Record)]
+#[serde(rename_all = "camelCase")]
 pub struct OfferedJob {
     /// Its id there, which the history gives too.
     pub id: String,

@@ -9,13 +9,14 @@ const LIBRARIES: &str = "aws-lc-rs base64 bytes chacha20 hashbrown hex hmac libm
     serde sha2 shake thiserror zeroize";
 
 /// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, the processor's vector instructions,
-/// the assembly that hides masks from the optimiser and marks secrets for the taint check,
+/// the assembly that hides masks from the optimiser and marks secrets for the taint check, WebAssembly's calls to its page,
 /// and tests that stand in for the kernel or its syncs, the random generator or the allocator.
 const UNSAFE: &[&str] = &[
     "tee-emulator/src/launch.rs",
     "constant-time/src",
     "deployment/src/process.rs",
     "issuer/src/rsa.rs",
+    "sdk/src/web/host.rs",
     "x25519-batch/src/vector",
     "power-cut/src/intercept.rs",
     "simulator/src/kernel",

@@ -5,6 +5,7 @@
 //! exchanges are one computation, and its answers on a connection one write. See `journal/working-in-rounds.md`.
 
 mod accept;
+mod any_origin;
 mod backlog;
 mod body;
 mod budget;

@@ -20,6 +20,7 @@ use transport::{Activity, Handler, Limits, Watched, converse};
 use crate::{
     RequestBody, Site, Threads, Tls,
     accept::accept,
+    any_origin::AnyOrigin,
     charges::{outgoing, request_bytes},
     multiplexed,
     pacing::{AFTER_HANDSHAKE, Shed},
@@ -42,7 +43,7 @@ pub async fn serve(
     threads: Arc<Threads>,
 ) -> Infallible {
     let permits = Permits::new(MAX_STREAMS_IN_ALL);
-    let shared = Arc::new((tls, site, threads.clone()));
+    let shared = Arc::new((tls, Arc::new(AnyOrigin(site)), threads.clone()));
     let start = move |socket, activity: Arc<Activity>| {
         let (shared, permits) = (shared.clone(), permits.clone());
         tokio::spawn(async move {

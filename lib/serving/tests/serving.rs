@@ -528,3 +528,40 @@ async fn known_issue_jo10_one_address_can_shed_the_connections_of_all_others() {
     }
     assert!(timeout(PATIENCE, connection).await.is_err(), "the phone was shed");
 }
+
+#[tokio::test]
+async fn pages_may_make_a_phones_requests_and_no_engineers() {
+    use http::header::*;
+    let (mut sender, _connection) = Server::start().await.multiplexed().await;
+    for (path, is_open) in [
+        ("/v1/upload", true),
+        ("/v1/tokens/1", true),
+        ("/log/checkpoint", true),
+        ("/api/jobs", false),
+        ("/", false),
+    ] {
+        for (method, is_from_page) in
+            [("OPTIONS", true), ("POST", true), ("GET", true), ("GET", false), ("POST", false)]
+        {
+            let mut request = Request::builder().method(method).uri(format!("https://localhost{path}"));
+            if is_from_page {
+                request = request
+                    .header(ORIGIN, "https://app.example")
+                    .header(ACCESS_CONTROL_REQUEST_METHOD, "POST");
+            }
+            let answer = sender.send_request(request.body(Full::<Bytes>::default()).unwrap()).await.unwrap();
+            let header = |name| answer.headers().get(name).map(|it: &http::HeaderValue| it.to_str().unwrap());
+            assert_eq!(
+                header(ACCESS_CONTROL_ALLOW_ORIGIN),
+                (is_open && (is_from_page || method == "GET")).then_some("*"),
+                "{method} {path}"
+            );
+            assert_eq!(
+                header(ACCESS_CONTROL_ALLOW_HEADERS).is_some(),
+                is_open && method == "OPTIONS",
+                "{method} {path}"
+            );
+            assert_eq!(header(ACCESS_CONTROL_ALLOW_CREDENTIALS), None);
+        }
+    }
+}

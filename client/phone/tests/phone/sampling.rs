@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     hostile_lives::history,
-    metering::install,
+    metering::{install, two_uploads},
     world::{FIRST_DAY, World, job_with, warning},
 };
 
@@ -77,6 +77,25 @@ fn a_new_installation_sends_narrow_counts_only_if_the_job_needs_no_meter() {
         let mut phone = install(&world);
         // The first day's warnings wait for the second.
         assert_eq!(counts_on_each_day(&mut world, &mut phone, 2), [vec![], vec![6, narrow, 0]]);
+    }
+}
+
+#[test]
+fn a_phone_that_is_blind_to_restores_sends_only_what_needs_no_meter() {
+    for (divisor, narrow) in [(1, 2), (4, 0)] {
+        let job = with_less_noise(sampled("narrow", 28, &[24]), NARROW, divisor);
+        let mut world = World::new([job, two_uploads(1, 28)]);
+        let (mut phone, config) = (install(&world), world.config());
+        world.refresh(&mut phone).unwrap();
+        let backup = phone.into_storage();
+        let mut restored = |config| {
+            world.pass(24);
+            let mut phone = Phone::open(config, backup.clone()).unwrap();
+            phone.record_all([1, 1, 1].map(warning).into()).unwrap();
+            world.collect(&mut phone)
+        };
+        assert_eq!(restored(config.clone().blind_to_restores()), [vec![(1, vec![3, narrow, 0])], vec![]]);
+        assert!((0..3).all(|_| !restored(config.clone())[1].is_empty()), "any other would pass the budget");
     }
 }
 

@@ -635,11 +635,11 @@ fn pv3_a_check_in_does_not_wait_for_a_row_that_is_being_checked() {
     let handset = Handset::new();
     let tally = Arc::new(handset.open());
     let app = tally.clone();
-    tally.enqueue("a slow row", |_| {
+    tally.enqueue(|_| {
         let checking_in = thread::spawn(move || app.check_in().code);
         wait_until(|| checking_in.is_finished());
         assert_eq!(checking_in.join().unwrap(), "unreachable");
-        Ok(Change::Describe(Columns::default()))
+        Checked { change: Some(Change::Describe(Columns::default())), refusal: None }
     });
 }
 

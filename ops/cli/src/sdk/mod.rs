@@ -8,6 +8,7 @@ mod kotlin;
 mod python;
 mod swift;
 mod syntax;
+mod typescript;
 
 use std::{
     fs,
@@ -30,6 +31,7 @@ pub enum Command {
     #[command(after_help = "Examples:
   tally sdk generate kotlin --package com.example.metrics > Events.kt
   tally sdk generate swift > Events.swift
+  tally sdk generate typescript > events.ts
   tally sdk generate python --schema examples/schema.toml > events.py")]
     Generate {
         /// The app's language
@@ -64,6 +66,7 @@ pub enum Language {
     Kotlin,
     Swift,
     Python,
+    Typescript,
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -95,11 +98,16 @@ fn generate(language: Language, schema: Option<PathBuf>, package: &str, folder: 
         word.starts_with(char::is_alphabetic) && word.chars().all(|it| it.is_alphanumeric() || it == '_')
     };
     ensure!(package.split('.').all(is_word), "--package needs a name such as com.example.metrics");
+    let is_the_deployments = schema.is_none();
     let path = schema_path(schema, folder)?;
     let (text, schema) = read_schema(&path)?;
     let source = match language {
         Language::Kotlin => kotlin::generate(&schema, &text, package),
         Language::Swift => swift::generate(&schema, &text),
+        Language::Typescript if is_the_deployments => {
+            typescript::generate(&schema, &text) + &typescript::deployment(&path)?
+        }
+        Language::Typescript => typescript::generate(&schema, &text),
         Language::Python => python::generate(&schema, &text),
     };
     say!("{}", source.trim_end());

@@ -10,6 +10,7 @@ use platform::ClockPlan;
 use protocol::{Entry, Hash, Job, Model, Slot, Slots};
 
 use crate::{
+    console::in_a_browser,
     outsiders::run,
     running::{log, persist},
     sdk::{credential, job, wait_until_the_relay_offers, with_relay_and_tokens},
@@ -59,6 +60,15 @@ impl Trial {
         let api = self.site.deployment().api(Role::Reader).unwrap();
         persist(async || api.release(self.job, Slots::starting(self.slot, 1)).await).await.coverage.check_ins
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_counts_once_though_it_is_reloaded_and_gets_no_second_budget_from_an_eviction() {
+    let trial = Trial::start().await;
+    trial.run("web/install");
+    let (app, credentials) = (trial.site.path("app"), trial.credentials().join(" "));
+    in_a_browser("sdk.test.js", &[("APP", app.to_str().unwrap()), ("CREDENTIALS", &credentials)]);
+    assert_eq!(trial.uploads().await, 2, "one before the eviction, and an empty one after it");
 }
 
 #[tokio::test(flavor = "multi_thread")]
