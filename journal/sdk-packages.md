@@ -4,7 +4,7 @@
 
 | Need | What served | What did not |
 |---|---|---|
-| Rust for other systems | conda-forge's 1.93.1, and 1.94.0 for Android on x86-64. One use of `cfg_select!` had to go | For armv7 and Apple's simulator it had only 1.85, or builds for Windows. So those libraries are missing |
+| Rust for other systems | conda-forge's 1.93.1, and 1.94.0 for Android on x86-64. So what phones share with servers must not use newer Rust | For armv7 and Apple's simulator it had only 1.85, or builds for Windows. So those libraries are missing |
 | Android's C library, to link | Libraries that hold only the names in `imports.txt`. The link fails on any other name | |
 | An unwinder, so that a panic is an exception | LLVM's, from the sources that Zig ships | |
 | Android's API, to compile | Debian 11's copy of Android 6's | Our own stand-ins would compile anything, and a wrong signature would fail only on a phone |
@@ -16,18 +16,15 @@ The other names were judged by reading, and no Android linker has seen them.
 **JobScheduler, and not WorkManager.** The guide used to show a WorkManager worker. That library could not be had to compile against, it would be forced on every app, and on these versions of Android it only calls JobScheduler.
 For the same first two reasons, the vault on Block Store stays a source file. A class of that name in the AAR would also clash with the copies that apps have.
 
-**Android 10 is the least**, since the servers speak only TLS 1.3.
+**Android 10 is the least**, since the servers speak only TLS 1.3. To serve TLS 1.2 as well would add a second handshake, with no post-quantum key exchange, to every public server. To bundle Conscrypt would add a second native library to every app, and it could not be had to test.
 
 **URLSession** tells a server the app's name and the user's languages unless both headers are replaced. It may retry on a new connection when a kept one fails, so an upload is called unsent only if its session was new.
 On Linux the first check-in aborted inside Foundation, when a session was freed. There the SDK leaks each session instead.
 
-**A preview reads the ledger.** A phone keeps its jobs, but not their order in the offer, which decides what its limits and its meter allow. So a preview with no network could differ from the upload.
-It shares the upload's own counting, in the same fixed time.
-
-**Sizes**, stripped: 2.16 MB for Android on arm64, 2.51 on x86-64, 2.54 for x86-64 Linux, and 1.78 of WebAssembly. Glean's library for x86-64 Linux has 2.17 MB, so like for like ours is still the larger. At `9e31f496` the first three had grown to 2.18, 2.54 and 2.56 MB.
+**What was verified is read from the phone's files.** Commit `6e780f4e` had a preview that read the ledger and counted as an upload would. A screen that made a request would show the operator when it was opened, and that preview needed the upload's counting to be moved. The stored checkpoint and offer hold all the facts, and the history has the counts.
 
 **A job's cells in a unit test** need no server. One within the test's process would have put a ledger, an emulated chip and the SQL compiler into a second library for each system.
-Instead `tally sdk job` compiles the job, and `testCounts` runs the upload's own counting and packing on it. Opening a folder, recording and counting took 56 to 65 ms in three runs from Python.
-It does not exercise an app's own `Https`, the meter, or the order of jobs in an offer. Those need a deployment and `preview()`.
+Instead `tally sdk job` compiles the job, and `testCounts` puts it in an offer that has no key, and runs the upload's own agenda and counting on that.
+The first version, in `6e780f4e`, repeated the agenda's checks, and would have missed the clamping that came later. It does not exercise an app's own `Https`, the meter, or the order of jobs in an offer.
 
 **Not built.** Noticing a restore by a secret of the platform's. A fixed secret shows only a restore to another device. On the same device the vault would have to change with each state, and a crash between the two writes must not pass for a restore.
