@@ -24,6 +24,11 @@ impl<S: Storage> Phone<S> {
 }
 
 impl Facts {
+    /// Whether the deployment allows jobs without noise, as only one for tests does.
+    pub fn is_for_tests(&self) -> bool {
+        self.config.trust().no_noise_jobs
+    }
+
     /// When the witnesses signed the checkpoint, in Unix seconds.
     pub fn time(&self) -> u64 {
         self.head.time

@@ -19,9 +19,11 @@ const ISSUER: &str = "issuer.txt";
 
 /// Whom a phone trusts, and where it sends its requests. Ship its files inside the app, and never download them:
 /// whoever can replace them can read the counts.
-#[derive(uniffi::Object)]
+#[derive(Clone, uniffi::Object)]
 pub struct Deployment {
     pub(crate) config: Config,
+    /// Whether the app has given up its limits.
+    pub(crate) is_sandbox: bool,
     servers: Vec<String>,
     issuer: Option<String>,
     authorities: String,
@@ -64,10 +66,23 @@ impl Deployment {
         );
         Ok(Self {
             config: Config::disclosing(trust, endorsers, Limits::default()),
+            is_sandbox: false,
             servers,
             issuer,
             authorities,
         })
+    }
+
+    /// For a developer's own phone: the same deployment, if it is `tally sandbox`, with **no privacy**. The phone then answers jobs that
+    /// have no noise and no threshold, which it otherwise refuses. It throws for any deployment that can be private.
+    pub fn test_sandbox(&self) -> Result<Self, TallyError> {
+        let (trust, endorsers) = (self.config.trust().clone(), self.config.endorsers().clone());
+        if !trust.no_noise_jobs {
+            return Err(unusable(TRUST, "testSandbox() takes only the files that `tally sandbox` makes"));
+        }
+        // Its clock has nothing to do with the phone's.
+        let limits = Limits { max_staleness_seconds: u64::MAX, ..Limits::for_tests() };
+        Ok(Self { config: Config::disclosing(trust, endorsers, limits), is_sandbox: true, ..self.clone() })
     }
 
     /// Where the phone checks in, each as `host:port`: the relays, or the fronts if the deployment has no relay.
@@ -125,6 +140,23 @@ mod tests {
         ] {
             assert_eq!(read(edited(|_, text| edit(text)).unwrap()), plain);
         }
+    }
+
+    #[test]
+    fn only_a_test_deployment_opens_as_a_sandbox_and_only_then_are_the_limits_gone() {
+        let with = |flag: &str| {
+            let flagged = |line: &str| {
+                if line.starts_with("no_noise_jobs") {
+                    format!("no_noise_jobs = {flag}")
+                } else {
+                    line.into()
+                }
+            };
+            edited(|_, text| text.lines().map(flagged).collect::<Vec<_>>().join("\n")).unwrap()
+        };
+        assert!(with("false").test_sandbox().is_err());
+        assert_eq!(*with("true").config.limits(), Limits::default());
+        assert!(with("true").test_sandbox().unwrap().config.limits().no_noise_jobs);
     }
 
     #[test]

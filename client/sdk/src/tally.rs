@@ -81,6 +81,9 @@ impl Tally {
         let (given, mut folder) = (&folder, Folder::claim((&folder).into())?);
         folder.vault = if vault.is_some() { vault } else { vault_in_home(&mut folder, given)? };
         let mut phone = Phone::open(config.clone(), folder.clone())?;
+        if deployment.is_sandbox {
+            phone.backdate_installation()?;
+        }
         // A day on which the app could have recorded counts in every rate, whether or not it does record, or check in.
         phone.note_on(on_since(), now()).ok();
         if phone.is_opted_out() {

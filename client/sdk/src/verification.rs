@@ -7,6 +7,8 @@ use protocol::CheckedJob;
 #[derive(serde::Serialize, uniffi::Record)]
 #[serde(rename_all = "camelCase")]
 pub struct Verification {
+    /// Whether this is a sandbox, or another deployment for tests. If so, tell the user that it promises **no privacy**.
+    pub is_for_tests: bool,
     /// When the witnesses signed the ledger, in Unix seconds.
     pub time: u64,
     /// Those of the app's witnesses whose signatures the phone checked.
@@ -60,7 +62,13 @@ impl From<Facts> for Verification {
             k: job.k,
         }));
         jobs.sort_unstable_by(|a, b| (&a.name, &a.id).cmp(&(&b.name, &b.id)));
-        Self { time: facts.time(), witnesses: facts.witnesses(), builds: builds.collect(), jobs }
+        Self {
+            is_for_tests: facts.is_for_tests(),
+            time: facts.time(),
+            witnesses: facts.witnesses(),
+            builds: builds.collect(),
+            jobs,
+        }
     }
 }
 

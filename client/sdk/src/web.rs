@@ -24,6 +24,7 @@ pub(crate) struct Settings {
     deployment: HashMap<String, String>,
     schema: String,
     encapsulate: bool,
+    sandbox: bool,
 }
 
 /// What it can then ask. The methods of `web/index.ts` say what each means.
@@ -65,10 +66,14 @@ impl Browser {
     /// Also returns where the servers are.
     pub fn open(settings: Settings) -> Result<(Self, Json), TallyError> {
         let deployment = Deployment::new(settings.deployment)?;
+        let deployment = if settings.sandbox { deployment.test_sandbox()? } else { deployment };
         let (config, schema) = deployment.configure(&settings.schema, settings.encapsulate)?;
         let clock = std::sync::Arc::new(PageClock::new(host::Worker));
         let config = config.with_clock(clock).blind_to_restores();
         let mut phone = Phone::open(config.clone(), Folder)?;
+        if deployment.is_sandbox {
+            phone.backdate_installation()?;
+        }
         // A browser counts as on only while the page is open.
         phone.note_running(now())?;
         tidy_history(&phone, &Folder)?;

@@ -43,8 +43,8 @@ export class Tally<S extends Schema> {
   readonly #errors = new Map<string, number>();
   #nextId = Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 12n);
 
-  private constructor(schema: string, { deployment, name = "tally", encapsulate = false }: Options) {
-    this.#core = new Core(name, { deployment, schema, encapsulate });
+  private constructor(schema: string, { deployment, name = "tally", encapsulate = false, testSandbox = false }: Options) {
+    this.#core = new Core(name, { deployment, schema, encapsulate, sandbox: testSandbox });
     this.#tabs = new BroadcastChannel(name);
     this.#tabs.onmessage = () => this.#stopTasks();
   }

@@ -16,6 +16,8 @@ export interface Options {
    * the servers more. Turn it on if the relay must not learn even that much. See journal/bundles.md.
    */
   encapsulate?: boolean;
+  /** For `tally sandbox`, which has **no privacy**. Any deployment that can be private is then refused. */
+  testSandbox?: boolean;
 }
 
 export type Action = "trusted" | "blocked" | "reported";
@@ -63,6 +65,8 @@ export interface Job {
 
 /** All of it is public, and none of it depends on what was recorded. */
 export interface Verification {
+  /** If so, tell the user that the deployment promises no privacy. */
+  isForTests: boolean;
   /** When the witnesses signed the ledger, in Unix seconds. */
   time: number;
   witnesses: string[];

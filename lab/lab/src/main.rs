@@ -8,6 +8,7 @@ mod check;
 mod demo;
 mod fleet;
 mod load;
+mod sandbox;
 mod trial;
 
 use std::process::ExitCode;
@@ -21,6 +22,8 @@ use cli::{door, files, lab, output, switch, target};
 enum Command {
     #[command(about = lab::DEMO)]
     Demo(demo::Args),
+    #[command(about = lab::SANDBOX)]
+    Sandbox(sandbox::Args),
     /// Try a job
     #[command(subcommand)]
     Job(JobCommand),
@@ -47,6 +50,7 @@ enum JobCommand {
 async fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Demo(args) => demo::run(args).await,
+        Command::Sandbox(args) => sandbox::run(args).await,
         Command::Job(JobCommand::Try(args)) => trial::run(args).await,
         Command::TryForFront => trial::run_for_front(),
         Command::Fleet(args) => fleet::run(args).await,

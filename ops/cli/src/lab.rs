@@ -7,6 +7,8 @@ use deployment::Binaries;
 
 // What the help of both programs says of each such command.
 pub const DEMO: &str = "See it all work: a cluster, days of phones, a crash and a cheat, and then a sandbox";
+pub const SANDBOX: &str =
+    "Run a deployment with no privacy, which shows your own phone's upload within a minute";
 pub const JOB_TRY: &str = "Show a job's noisy answer beside the true one, from simulated phones or your own events, with no cluster";
 pub const FLEET: &str = "Run simulated phones, analysts and faults against a test cluster";
 pub const CHECK: &str = "Judge the history of a run against the promises";
@@ -15,7 +17,8 @@ pub const LOAD: &str =
     "Offer the benchmark's load from several machines to a test deployment on others, and check the counts";
 
 /// The words that name those commands.
-const COMMANDS: [&[&str]; 6] = [&["demo"], &["job", "try"], &["fleet"], &["check"], &["bench"], &["load"]];
+const COMMANDS: [&[&str]; 7] =
+    [&["demo"], &["sandbox"], &["job", "try"], &["fleet"], &["check"], &["bench"], &["load"]];
 
 /// Any arguments at all, `--help` among them. Only `tally-lab` knows which ones are right.
 #[derive(clap::Args)]

@@ -53,6 +53,8 @@ TALLY_DIR names the deployment's folder, and TALLY_TOKEN a token. Commands that 
 enum Command {
     #[command(about = lab::DEMO)]
     Demo(lab::Args),
+    #[command(about = lab::SANDBOX)]
+    Sandbox(lab::Args),
     /// Make a deployment: its keys, and a folder for each machine
     Init(init::Args),
     /// Run a deployment's machines here, until Ctrl-C
@@ -142,9 +144,12 @@ async fn main() -> ExitCode {
         return output::fail(&error);
     }
     let outcome = match Command::parse() {
-        Command::Demo(_) | Command::Fleet(_) | Command::Check(_) | Command::Bench(_) | Command::Load(_) => {
-            lab::hand_over()
-        }
+        Command::Demo(_)
+        | Command::Sandbox(_)
+        | Command::Fleet(_)
+        | Command::Check(_)
+        | Command::Bench(_)
+        | Command::Load(_) => lab::hand_over(),
         Command::Init(args) => init::run(args),
         Command::Up(args) => up::run(args).await,
         Command::Console(args) => door::run(args).await,

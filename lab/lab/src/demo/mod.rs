@@ -21,12 +21,13 @@ use query::Fleet;
 use tempfile::TempDir;
 use transport::Bytes;
 
+pub use self::stage::{PATIENCE, jump_to, patiently};
 use self::{
     app::Truth,
     cheat::Cheat,
     crowd::Crowd,
     screen::{aside, done, grouped, heading},
-    stage::{Stage, patiently},
+    stage::Stage,
 };
 use crate::{door::Door, output::say_styled as say, switch::Switch};
 

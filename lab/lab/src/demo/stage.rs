@@ -24,7 +24,7 @@ const JOBS: [(&str, &str); 4] = [
 ];
 
 /// Ample for two busy cores.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(25);
 /// The clock runs this fast for this long after each jump, so that the ledger soon has the new time witnessed.
 /// If it ran much further, the releases that the jump made due would be reported as overdue.
@@ -118,15 +118,20 @@ impl Stage {
 
     /// Moves the clock into `slot`, where it stays until it is moved again.
     pub fn jump_to(&self, slot: Slot) -> Result<()> {
-        let protocol_s = slot.time();
-        let rush = Leg { from_real_ms: real_ms(), protocol_s, speed: RUSH_SPEED as f64 };
-        let then = Leg {
-            from_real_ms: rush.from_real_ms + 1000 * RUSH_SECONDS,
-            protocol_s: protocol_s + RUSH_SPEED * RUSH_SECONDS,
-            speed: 0.0,
-        };
-        ClockPlan { legs: vec![rush, then], error_s: 0 }.write(&self.plan)
+        jump_to(&self.plan, slot)
     }
+}
+
+/// Has the clock that follows `plan` leap into `slot`, and stand still there.
+pub fn jump_to(plan: &Path, slot: Slot) -> Result<()> {
+    let protocol_s = slot.time();
+    let rush = Leg { from_real_ms: real_ms(), protocol_s, speed: RUSH_SPEED as f64 };
+    let then = Leg {
+        from_real_ms: rush.from_real_ms + 1000 * RUSH_SECONDS,
+        protocol_s: protocol_s + RUSH_SPEED * RUSH_SECONDS,
+        speed: 0.0,
+    };
+    ClockPlan { legs: vec![rush, then], error_s: 0 }.write(plan)
 }
 
 /// The jobs that measure `jobs`. The usual ones have too much noise to show that nearly all of so few phones can answer.

@@ -56,6 +56,7 @@ mod running;
 mod sdk;
 mod sdk_libraries;
 mod sdk_packages;
+mod sdk_sandbox;
 mod sick_fronts;
 mod sick_peers;
 mod sicknesses;
