@@ -5,7 +5,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use audit::Auditor;
-use configuration::v0_1::is_marker;
 use protocol::{Catalog, Endorsement, Entry, Hash, Slots, Withdrawal, decode};
 use segment::{Record, Round};
 use serde_json::json;
@@ -60,7 +59,11 @@ pub async fn show(mut auditor: Auditor, wanted: &str, printer: &Printer) -> Resu
     let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
     let effect = no_effect.as_ref().map(|why| format!("\nIt has no effect: {}", harmless(why)));
     let contents = if entry.is_null() { hex.clone() } else { format!("{entry:#}") };
-    let text = format!("Entry {index}, {id}{}\n\n{contents}", effect.unwrap_or_default());
+    let asks = match decode(bytes) {
+        Ok(Entry::Job(job)) => format!("\n{}", harmless(&question::sentence(&job))),
+        _ => String::new(),
+    };
+    let text = format!("Entry {index}, {id}{}{asks}\n\n{contents}", effect.unwrap_or_default());
     let fields = json!({ "index": index, "id": id, "no_effect": no_effect, "entry": entry, "hex": hex });
     Ok(printer.conclude(Verdict::Passed, &text, fields))
 }
@@ -139,7 +142,7 @@ fn summary(entry: &Entry) -> (&'static str, String) {
         }
         Entry::Withdrawal(Withdrawal::Drained(group)) => ("withdrawal", format!("group {group} is drained")),
         Entry::Withdrawal(Withdrawal::Retired(id)) => ("withdrawal", format!("{} is retired", id.short())),
-        Entry::Withdrawal(Withdrawal::Revoked(id)) if is_marker(id) => {
+        Entry::Withdrawal(Withdrawal::Revoked(id)) if id.0.starts_with(b"gained") => {
             ("withdrawal", "only a marker of release 0.1: a node gained a power".to_owned())
         }
         Entry::Withdrawal(Withdrawal::Revoked(id)) => ("withdrawal", format!("{} is revoked", id.short())),
