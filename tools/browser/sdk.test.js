@@ -11,7 +11,7 @@ import { setTimeout } from "node:timers/promises";
 import { launch } from "./browser.js";
 
 const TYPES = { ".html": "text/html", ".js": "text/javascript", ".wasm": "application/wasm" };
-const QUESTION = "From warnings, by model_version, region: warnings";
+const QUESTION = "It counts warnings, by model_version and by region.";
 const [first, second] = process.env.CREDENTIALS.split(" ").map((credential, id) => ({ id: `${id}`, credential }));
 
 /** Calls a method of the page's Tally. */

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use protocol::{Build, CheckedJob, Slot, Subject};
-use question::Question;
 use tlog::Signed;
 
 use crate::{Config, Phone, Storage, head::Head, known::Known};
@@ -54,8 +53,8 @@ impl Facts {
         })
     }
 
-    /// Each with its question, if this version can read that.
-    pub fn jobs(&self) -> impl Iterator<Item = (&CheckedJob, Option<&Question>)> {
-        self.known.jobs.iter().map(|(id, (job, _))| (&**job, self.known.questions.get(id)))
+    /// The jobs on offer.
+    pub fn jobs(&self) -> impl Iterator<Item = &CheckedJob> {
+        self.known.jobs.values().map(|(job, _)| &**job)
     }
 }

@@ -95,7 +95,7 @@ pub use pace::{Clock, Cutoff};
 pub use phone::Phone;
 pub use price::{Squares, Tariff};
 pub use protocol::Verdict;
-pub use question::{CHECK_INS, Expr, Question, Value, WARNINGS};
+pub use question::{CHECK_INS, Expr, Question, Value, WARNINGS, sentence};
 pub use reading::MAX_OFFER_BYTES;
 pub use refusal::{Advice, Refusal};
 pub use request::{Destination, MAX_LIST_BYTES, MAX_VIEW_BYTES, Request, Response};

@@ -1,7 +1,6 @@
 //! What the phone has verified, for a screen that shows its owner.
 
-use phone::{Facts, Question};
-use protocol::CheckedJob;
+use phone::{Facts, sentence};
 
 /// All of it is public, and none of it depends on what the phone recorded.
 #[derive(serde::Serialize, uniffi::Record)]
@@ -39,8 +38,8 @@ pub struct OfferedJob {
     pub id: String,
     /// Its name.
     pub name: String,
-    /// In English, from what the phone computes and not from anyone's description. There is none if it needs a newer SDK.
-    pub question: Option<String>,
+    /// In English, from what the phone computes and not from anyone's description.
+    pub question: String,
     /// Its privacy budget, over all its releases. Only a test deployment's jobs can have none, and so no noise.
     pub epsilon: Option<f64>,
     /// The fewest phones that a published total may have.
@@ -54,10 +53,10 @@ impl From<Facts> for Verification {
             commit: one_line(&build.commit),
             endorsers,
         });
-        let mut jobs = Vec::from_iter(facts.jobs().map(|(job, question)| OfferedJob {
+        let mut jobs = Vec::from_iter(facts.jobs().map(|job| OfferedJob {
             id: job.id().to_string(),
             name: one_line(&job.name),
-            question: question.map(|it| one_line(&in_words(job, it))),
+            question: one_line(&sentence(job)),
             epsilon: job.budget.map(|budget| budget.epsilon),
             k: job.k,
         }));
@@ -70,21 +69,6 @@ impl From<Facts> for Verification {
             jobs,
         }
     }
-}
-
-/// Such as `From warnings where score is at least 5, by region: seen, reported (action is reported)`.
-fn in_words(job: &CheckedJob, question: &Question) -> String {
-    let list = |names: &mut dyn Iterator<Item = &String>| {
-        let term =
-            |name: &String| question.select.get(name).map_or(name.clone(), |it| format!("{name} ({it})"));
-        names.map(term).collect::<Vec<_>>().join(", ")
-    };
-    let filter = question.filter.as_ref().map(|it| format!(" where {it}")).unwrap_or_default();
-    let groups = list(&mut job.dimensions.iter().map(|it| &it.column));
-    let groups = if groups.is_empty() { groups } else { format!(", by {groups}") };
-    let counts = list(&mut job.counters.iter().map(|it| &it.name));
-    let counts = if counts.is_empty() { "whether there are any" } else { &counts };
-    format!("From {}{filter}{groups}: {counts}", question.from)
 }
 
 /// The operator chose this text, and must not be able to add lines of its own with it.
@@ -124,8 +108,8 @@ mod tests {
         assert!(endorsers.quorum < endorsers.keys.len());
         assert_eq!((&build.measurement, build.endorsers.len()), (&BUILD.to_string(), endorsers.quorum));
         assert_eq!((&*job.name, job.epsilon, job.k), ("two lines", Some(0.5), 100));
-        let question = "From warnings where sender is group, by n: warnings (action is reported)";
-        assert_eq!(job.question.as_deref(), Some(question));
+        let question = "It counts warnings where sender is group, by n, and adds up: action is reported.";
+        assert_eq!(job.question, question);
         assert_eq!(verified.time, servers.0.lock().unwrap().time);
 
         tally.opt_out().unwrap();

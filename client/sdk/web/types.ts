@@ -71,5 +71,5 @@ export interface Verification {
   time: number;
   witnesses: string[];
   builds: (Build & { endorsers: string[] })[];
-  jobs: { id: string; name: string; question: string | null; epsilon: number | null; k: number }[];
+  jobs: { id: string; name: string; question: string; epsilon: number | null; k: number }[];
 }
