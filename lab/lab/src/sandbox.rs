@@ -116,9 +116,10 @@ async fn serve(args: &Args, schema: String, jobs: &[Job], days: Slots) -> Result
 
 /// Waits until the front has given more than `before`, and returns how many.
 async fn more_receipts_than(before: u64, cluster: &Cluster) -> Result<u64> {
-    let (front, client) = (cluster.process("front-1")?.node().address(Service::Status), Client::plain());
+    let front = cluster.process("front-1")?.node().address(Service::Status);
+    let client = Client::holding(cluster.deployment().operator_token()?.for_metrics());
     let count = async || {
-        let metrics = client.call(Method::GET, &front, "/metrics", Bytes::new(), PATIENCE).await?.body;
+        let metrics = client.call(Method::GET, &front, "/metrics", Bytes::new(), PATIENCE).await?.ok()?.body;
         let mut lines = str::from_utf8(&metrics)?.lines();
         let count = lines.find_map(|it| it.strip_prefix("tally_uploads_total{outcome=\"receipt\"} "));
         Ok(count.context("it counts no receipts")?.parse::<u64>()?)

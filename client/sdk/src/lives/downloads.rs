@@ -1,4 +1,4 @@
-//! Wherever a model's download is cut off.
+//! Wherever a model's download is cut off. Each run has a day of its own, since a later run of a day may go to a fetch of tokens.
 
 use std::fs;
 
@@ -48,7 +48,7 @@ fn a_download_that_is_cut_off_in_every_run_gets_each_part_once() {
             let mut life = Life::new().stoppable();
             let (file, parts) = (publish(&life, 1, bytes), bytes.div_ceil(PART_BYTES).max(1));
             cut_off_each_download(&life, mishap);
-            (0..parts).for_each(|run| _ = life.run_at(at(1, run as u64)));
+            (1..=parts).for_each(|day| _ = life.run_at(at(day as u64, 8)));
             assert!(loaded(&life) == Some(file), "{bytes} bytes");
             assert!(life.times_of("/v1/blobs").len() <= parts && partial_files(&life).is_empty());
         }
@@ -65,9 +65,9 @@ fn a_partial_file_that_is_torn_damaged_or_too_long_costs_one_try_at_most() {
         let mut partial = file[..PART_BYTES].to_vec();
         damage(&mut partial);
         fs::write(life.path("app").join(partial_name(&protocol::Hash::of(&file))), partial).unwrap();
-        for run in 1..=tries {
+        for day in 1..=tries {
             assert_eq!(loaded(&life), None);
-            life.run_at(at(1, run));
+            life.run_at(at(day, 8));
         }
         assert!(loaded(&life) == Some(file));
     }
@@ -78,17 +78,17 @@ fn a_download_carries_on_at_a_server_that_ignores_ranges_and_is_dropped_for_a_ne
     let mut life = Life::new().stoppable();
     let file = publish(&life, 1, 3 * PART_BYTES);
     cut_off_each_download(&life, LostRequest);
-    life.run_at(at(1, 1));
+    life.run_at(at(1, 8));
     assert_eq!(partial_files(&life).len(), 1);
     lock(&life.servers).serves_ranges = false;
-    life.run_at(at(1, 2));
+    life.run_at(at(2, 8));
     assert!(loaded(&life) == Some(file) && partial_files(&life).is_empty());
 
     lock(&life.servers).serves_ranges = true;
     for version in [2, 3] {
         let file = publish(&life, version, 3 * PART_BYTES);
         cut_off_each_download(&life, LostRequest);
-        life.run_at(at(version.into(), 1));
+        life.run_at(at(u64::from(version) + 1, 8));
         assert_eq!(partial_files(&life), [partial_name(&protocol::Hash::of(&file))]);
     }
 }
@@ -110,6 +110,6 @@ fn parts_leave_the_phone_its_spare_room_and_a_model_that_fits_only_alone_still_c
     });
     life.run_at(at(2, 8));
     assert!(life.open().folder.free_bytes().unwrap() >= SPARE_BYTES && partial_files(&life).len() == 1);
-    life.run_at(at(2, 9));
+    life.run_at(at(3, 8));
     assert!(loaded(&life) == Some(file));
 }
