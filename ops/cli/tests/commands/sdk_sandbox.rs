@@ -33,7 +33,7 @@ fn one_phones_events_are_released_day_after_day_but_only_if_its_app_asks_for_a_s
     };
     let (history, shown) = day(1, ["careful", "private", "1"]);
     assert!(
-        history.contains("only jobs with noise") && shown.contains("No upload had a row"),
+        history.contains("refused to answer") && shown.contains("No upload had a row"),
         "{history}{shown}"
     );
     for (number, warnings) in [(2, "3"), (3, "2")] {
