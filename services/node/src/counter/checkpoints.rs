@@ -1,6 +1,9 @@
 //! Moving a shard's state between the enclave and the stores.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use aggregator::api::SealingKeyId;
 use bytes::Bytes;
@@ -32,6 +35,7 @@ pub(super) struct NewCheckpoint<'a> {
     pub shard: GroupId,
     pub slot: Slot,
     secret: SealingKeyId,
+    pub is_unordered: bool,
     /// Those that are on a quorum, by the enclave's names.
     chunks: BTreeMap<Hash, Part>,
 }
@@ -80,13 +84,21 @@ impl<'a> NewCheckpoint<'a> {
     ) -> Self {
         let parts = previous.iter().flat_map(|root| &root.parts);
         let chunks = parts.filter_map(|part| Some((part.kind.chunk()?, *part))).collect();
-        Self { turn, shard, slot, secret, chunks }
+        Self { turn, shard, slot, secret, chunks, is_unordered: previous.is_some_and(|it| it.is_unordered) }
     }
 
     /// Stores the chunks that `state` has filled so far, so that a large slot need not fit in the enclave's memory.
     pub async fn spill(&mut self, state: &ShardState) -> Result<(), Setback> {
         self.seal(state, Vec::new()).await?;
         Ok(state.free_chunks(self.chunks.keys().copied().collect()).await?)
+    }
+
+    /// Whether each chunk that it builds on is still in some store.
+    pub async fn has_its_chunks(&self) -> bool {
+        let has_all =
+            |held: BTreeSet<_>| self.chunks.values().all(|part| held.contains(&part.file(self.shard)));
+        has_all(self.turn.node.store.list_files().into_iter().collect())
+            || has_all(self.turn.stores().list().await.0)
     }
 
     /// Closes the slot for `keys`, puts the state and the `pages` of digests on a quorum, and returns their mark.
@@ -110,7 +122,7 @@ impl<'a> NewCheckpoint<'a> {
         let pieces = packed.chunks(PIECE_BYTES).map(|piece| (Kind::Mutable, packed.slice_ref(piece)));
         let files = pieces.chain(pages).collect();
         parts.extend(self.store(files).await);
-        let root = Root { manifest, shard, slot, parts };
+        let root = Root { manifest, shard, slot, parts, is_unordered: self.is_unordered };
         Ok(self.turn.put(shard, Label::Root { shard, day: slot.day() }, root.encode()).await)
     }
 
