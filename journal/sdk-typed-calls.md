@@ -15,5 +15,5 @@ would answer jobs about columns that the app never records.
 `crates/sdk/tests/awkward.toml` has keywords, colliding names, and texts that would end a comment. All three languages compile it and read back each value.
 
 **Swift.** Debian 12 has no Swift compiler, and we found none on PyPI or npm, so `make test` cannot run it. Debian 13 has one. With its Swift 6.0.3 in a chroot,
-`tools/check-swift` passed: the bindings and both schemas' calls compiled in Swift 6 mode, recorded rows were read back, and three mistakes were refused.
+`tools/check-swift`, which `make phone-tests` has since replaced, passed: the bindings and both schemas' calls compiled in Swift 6 mode, recorded rows were read back, and three mistakes were refused.
 That was on Linux, and with an `Https` that is always offline.
