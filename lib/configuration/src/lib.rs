@@ -9,6 +9,7 @@
 mod change;
 mod document;
 mod history;
+mod homes;
 mod nodes;
 pub mod v0_1;
 
@@ -21,6 +22,7 @@ pub use crate::{
     change::{Change, IssuerReport, Refusal},
     document::{Access, Document, Gateway, Grant, Group, Issuer, OidcConfig, Role, TokenGrant},
     history::{History, Key},
+    homes::{MAX_SHARDS_PER_GROUP, shard_at},
     nodes::{Node, Triple},
 };
 

@@ -58,9 +58,16 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
+    /// Give every group more shards, which its nodes count side by side: at once or, with tokens, from the day after tomorrow
+    Split {
+        /// How many each is to have. Give one for each 70 million phones of a group
+        shards: u32,
+        #[command(flatten)]
+        folder: Folder,
+    },
     /// Log an hour that no node can count as lost, for good, so that later hours are released
     GiveUp {
-        /// The group's number
+        /// The shard that `tally status` names. A group's first has the group's number
         group: u32,
         /// The slot that `tally status` names
         slot: u32,
@@ -96,10 +103,11 @@ pub enum Command {
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    use Command::{Add, Drain, GiveUp, List, Rebuild, Remove, Weigh};
+    use Command::{Add, Drain, GiveUp, List, Rebuild, Remove, Split, Weigh};
     let (List { folder, .. }
     | Add { folder, .. }
     | Weigh { folder, .. }
+    | Split { folder, .. }
     | GiveUp { folder, .. }
     | Drain { folder, .. }
     | Rebuild { folder, .. }
@@ -134,6 +142,13 @@ pub async fn run(command: Command) -> Result<()> {
             for group in groups {
                 let now = || format!("weighs {}", group.weight);
                 say!("Group {} {}.", group.id, coming_weight(survey, &group).unwrap_or_else(now));
+            }
+            Ok(())
+        }
+        &Split { shards, .. } => {
+            match survey.split(shards).await? {
+                Some(day) => say!("Each group will have {shards} shard(s) from {}.", midnight(day)),
+                None => say!("Each group has {shards} shard(s)."),
             }
             Ok(())
         }

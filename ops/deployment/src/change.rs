@@ -217,6 +217,26 @@ impl Survey {
         }
     }
 
+    /// Gives every group that is not drained `count` shards, and so every later one too. Returns the day for which the new shards
+    /// wait, if tokens have been offered others until then.
+    pub async fn split(&mut self, count: u32) -> Result<Option<Day>> {
+        let most = configuration::MAX_SHARDS_PER_GROUP;
+        ensure!((1..=most).contains(&count), "a group can have from 1 to {most} shards");
+        self.configure(|_, config| {
+            let have = config.document.shards_per_group();
+            ensure!(count >= have, "each group has {have} shards already, and they cannot be joined again");
+            ensure!(config.document.can_be_split(), "a group's number is too high to leave room for further shards");
+            config.align_shards(count);
+            Ok(())
+        })
+        .await?;
+        follow_to_the_end(&self.ledger, &mut self.catalog).await?;
+        let lacks_one = |(_, lineup): &(Day, Lineup)| {
+            self.config.undrained_groups().any(|(shard, _)| lineup.iter().all(|it| it.0 != shard))
+        };
+        Ok(self.settled_days().filter(lacks_one).last().map(|(day, _)| Day(day.0 + 1)))
+    }
+
     /// Has offers leave `groups` out for good. Waits for the first that does, unless that is
     /// [for a later day](Self::drained_from).
     pub async fn drain(&mut self, groups: &[Group]) -> Result<()> {

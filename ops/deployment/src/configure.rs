@@ -47,7 +47,8 @@ impl Deployment {
     }
 
     /// False, and nothing has changed, if `read` is no longer the current version.
-    pub(crate) async fn swap(&self, read: &Configuration, edited: Configuration) -> Result<bool> {
+    pub(crate) async fn swap(&self, read: &Configuration, mut edited: Configuration) -> Result<bool> {
+        edited.align_shards(edited.document.shards_per_group());
         let (ledger, swap) = (self.ledger()?, read.swap_for(edited, Hash(rand::random())));
         persist(|| ledger.swap(&swap)).await
     }

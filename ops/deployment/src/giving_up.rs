@@ -7,7 +7,7 @@ use segment::Segments;
 use crate::{Operator, Role, Survey};
 
 impl Survey {
-    /// Logs `slot` of `shard` as lost, if every node has tried to count it and failed. That cannot be taken back.
+    /// Logs `slot` of `shard` as lost, if every node of its home has tried to count it and failed. That cannot be taken back.
     pub async fn give_up(&mut self, shard: GroupId, slot: Slot) -> Result<()> {
         ensure!(
             self.config.document.is_shard(shard),
@@ -24,7 +24,9 @@ impl Survey {
             Vec::from_iter(keys.map(|key| key.public).filter(|key| catalog.closing(key, slot).is_none()));
         ensure!(!open.is_empty(), "slot {number} of group {shard} is closed already");
         let (known, operator) = (self.deployment.topology()?.nodes(), Operator::new(&self.deployment)?);
-        for (_, configuration::Node { machine, .. }) in self.config.document.nodes() {
+        let home = node::home_nodes(&self.config, shard);
+        let home = self.config.document.nodes().filter(|(id, _)| home.contains(&segment::NodeId(*id)));
+        for (_, configuration::Node { machine, .. }) in home {
             let may_yet = || format!("{machine} may yet count slot {number}");
             let node = known.iter().find(|it| it.role == Role::Aggregator && it.machine == *machine);
             let node =

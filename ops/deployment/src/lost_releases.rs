@@ -62,7 +62,7 @@ impl Survey {
     }
 
     async fn its_group_lacks(&self, entry: &ReleaseEntry) -> Result<bool> {
-        let group = self.catalog.drafter(entry).map(|key| key.group);
+        let group = self.catalog.drafter(entry).map(|key| self.home_of(key.group));
         let may_run = |group: &GroupId| {
             !self.config.drained.contains(group)
                 || self.config.document.groups.contains_key(group)

@@ -133,7 +133,8 @@ impl Survey {
     /// The same, for those that `matter`.
     pub(crate) fn require_groups(&self, matter: impl Fn(GroupId) -> bool) -> Result<()> {
         let known = groups_of(&self.deployment.topology()?);
-        match self.config.document.groups.keys().copied().find(|id| !known.contains_key(id) && matter(*id)) {
+        let mut groups = self.config.document.groups.keys().map(|shard| self.home_of(*shard));
+        match groups.find(|id| !known.contains_key(id) && matter(*id)) {
             Some(id) => bail!(lacks_group(id)),
             None => Ok(()),
         }
@@ -154,7 +155,7 @@ impl Survey {
             let needed = match standing {
                 // Until its numbers are stored, only the group that drew them has them.
                 ReleaseStatus::Charged(entry) => {
-                    catalog.drafter(&entry).is_some_and(|key| key.group == group)
+                    catalog.drafter(&entry).is_some_and(|key| self.home_of(key.group) == group)
                         && !catalog.draft_is_lost(&entry)
                         && !is_stored(&self.ledger, &mut self.stored, entry.numbers).await?
                         && !self.has_handed_over(group, &entry).await?
@@ -205,12 +206,12 @@ impl Survey {
 
     /// The day from which the drained `group` is left out, if tokens have been offered it until then.
     pub fn drained_from(&self, group: GroupId) -> Option<Day> {
-        self.day_after(|lineup| names(lineup, group))
+        self.day_after(|lineup| self.names(lineup, group))
     }
 
     /// The day for which `group` waits, if it has given its keys and today's groups were settled without it.
     pub(crate) fn ready_from(&self, group: GroupId) -> Option<Day> {
-        let without = self.settled_days().take_while(|(_, lineup)| !names(lineup, group));
+        let without = self.settled_days().take_while(|(_, lineup)| !self.names(lineup, group));
         let has_keys = self.settled_days().all(|(day, _)| self.has_key(group, day));
         without.last().map(|(day, _)| Day(day.0 + 1)).filter(|_| has_keys)
     }
@@ -325,8 +326,18 @@ impl Survey {
         node.group.is_some_and(|group| removed.contains(&group) && !triples.contains_key(&group))
     }
 
+    /// The group whose triple is home to `shard`.
+    pub(crate) fn home_of(&self, shard: GroupId) -> GroupId {
+        self.config.document.home_of(shard)
+    }
+
+    fn names(&self, lineup: &Lineup, group: GroupId) -> bool {
+        lineup.iter().any(|(shard, _)| self.home_of(*shard) == group)
+    }
+
+    /// Those of all its shards.
     pub(crate) fn keys_of(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {
-        self.catalog.keys().filter(move |key| key.group == group)
+        self.catalog.keys().filter(move |key| self.home_of(key.group) == group)
     }
 
     /// Those with a slot that is not closed.
@@ -340,7 +351,7 @@ impl Survey {
         let days: BTreeSet<_> = self.keys_of(group).map(|key| key.slots).collect();
         let offers = days.into_iter().flat_map(|slots| self.catalog.offers_during(slots));
         let mut releases = BTreeMap::new();
-        for offer in offers.filter(|offer| offer.keys().iter().any(|key| key.group == group)) {
+        for offer in offers.filter(|offer| offer.keys().iter().any(|key| self.home_of(key.group) == group)) {
             for job in offer.layout().jobs() {
                 for release in job.schedule_during(offer.slots()) {
                     let standing = || self.catalog.standing(&self.catalog.jobs()[&job.id()], &release);
@@ -359,10 +370,6 @@ pub fn lacks_group(group: GroupId) -> String {
          or bring the group's machines into this one, as docs/changing.md says. If their disks are lost too, run \
          `tally group rebuild {group}`"
     )
-}
-
-fn names(lineup: &Lineup, group: GroupId) -> bool {
-    lineup.iter().any(|(id, _)| *id == group)
 }
 
 async fn is_stored(ledger: &Ledger, known: &mut BTreeSet<Hash>, numbers: Hash) -> Result<bool> {

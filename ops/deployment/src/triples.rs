@@ -120,7 +120,7 @@ impl Survey {
         let client = Client::holding(self.deployment.operator_token()?.shown_to(Party::Aggregator));
         let is_needed = |file| {
             node::is_draft(&file)
-                || node::shard_of(&file).is_some_and(|it| it != group && document.is_shard(it))
+                || node::shard_of(&file).is_some_and(|it| self.home_of(it) != group && document.is_shard(it))
         };
         let mut outcome = Ok(false);
         for node in self.writers_of(group)?.into_iter().filter(|_| self.has_another_shard(group)) {
@@ -166,8 +166,8 @@ impl Survey {
     /// One that was drained before it gave a key has no uploads, and can get none.
     fn has_another_shard(&self, group: GroupId) -> bool {
         let may_have_uploads =
-            |shard| !self.config.drained.contains(&shard) || self.keys_of(shard).next().is_some();
-        self.config.document.shards().any(|shard| shard != group && may_have_uploads(shard))
+            |shard| !self.config.drained.contains(&shard) || self.keys_of(self.home_of(shard)).next().is_some();
+        self.config.document.shards().any(|shard| self.home_of(shard) != group && may_have_uploads(shard))
     }
 
     /// Whether `group` has a node that serves. A shard's key shows nothing of that, since any node gives it.

@@ -18,7 +18,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use protocol::{
     Slot, decode, encode,
     service::{
@@ -56,12 +56,23 @@ const OVERTAKEN_BY: Duration = Duration::from_millis(75);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
 /// How often a node that was passed over is sent a spare copy of a batch, to see if it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
+/// Calls that are made side by side to keep their connections open, how often, and from what round trip on.
+const WARM_CONNECTIONS: usize = 16;
+const WARM_EVERY: Duration = Duration::from_secs(5);
+const DISTANT_FROM: Duration = Duration::from_millis(15);
+/// Another triple's node gets a batch only if it is this much less late than the home's. Its counter must then fetch it from there.
+const AWAY_FROM_HOME: Duration = Duration::from_millis(100);
 /// About how much answers vary anyway.
 const LATENESS_STEP: Duration = Duration::from_millis(10);
 
+/// Clones share all that is known of the nodes.
+#[derive(Clone)]
 pub struct Dispatcher {
     nodes: Vec<Arc<Node>>,
-    reminders: JoinSet<()>,
+    /// So many of the first nodes are at home.
+    at_home: usize,
+    /// They end with the last clone.
+    _reminders: Arc<JoinSet<()>>,
     /// When any node last answered a reminder with the news that it has a quorum.
     heard_of_quorum: Arc<Mutex<Option<Instant>>>,
     blockage: Arc<Blockage>,
@@ -112,20 +123,38 @@ impl Dispatcher {
             })
         };
         Self {
+            at_home: addresses.len(),
             nodes: addresses.into_iter().map(node).collect(),
-            reminders: JoinSet::new(),
+            _reminders: Arc::default(),
             heard_of_quorum: Arc::default(),
             blockage: Arc::default(),
         }
     }
 
     /// Starts the tasks that ask each node whether it has a quorum, and the one that looks into unanswered batches.
-    pub fn with_reminders(mut self) -> Self {
+    pub fn with_reminders(self) -> Self {
+        let mut reminders = JoinSet::new();
         for node in &self.nodes {
-            self.reminders.spawn(node.clone().keep_reminding(self.heard_of_quorum.clone()));
+            reminders.spawn(node.clone().keep_reminding(self.heard_of_quorum.clone()));
+            reminders.spawn(node.clone().keep_warm());
         }
-        self.reminders.spawn(self.blockage.clone().keep_testing(self.nodes.clone()));
-        self
+        reminders.spawn(self.blockage.clone().keep_testing(self.nodes.clone()));
+        Self { _reminders: reminders.into(), ..self }
+    }
+
+    /// One that prefers the nodes at `home`. Those that follow them come next, so each home falls back on another triple.
+    pub fn for_home(&self, home: &[String]) -> Self {
+        let (mut nodes, is_at_home) = (self.nodes.clone(), |node: &Arc<Node>| home.contains(&node.address));
+        let first = nodes.iter().position(is_at_home).unwrap_or(0);
+        nodes.rotate_left(first);
+        nodes.sort_by_key(|node| !is_at_home(node));
+        let at_home = Some(nodes.partition_point(is_at_home)).filter(|it| *it > 0).unwrap_or(nodes.len());
+        Self { nodes, at_home, ..self.clone() }
+    }
+
+    /// The nodes' addresses, in the order of preference.
+    pub fn addresses(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.address.clone()).collect()
     }
 
     /// Whether a batch could be saved now. This is known even when no uploads come.
@@ -178,13 +207,14 @@ impl Dispatcher {
             if Instant::now() >= deadline {
                 break;
             }
-            let hedge_after = self.hedge_after(calls.len());
+            let margin = self.margin(Instant::now());
+            let hedge_after = self.hedge_after(calls.len(), margin);
             calls.push(node.call_until(body.clone(), deadline).map(move |answer| Some(node).zip(answer)));
             tokio::select! {
                 answer = calls.next() => if let Some(Some((answerer, outcomes))) = answer {
                     return Some(self.with_second_opinion(answerer, body, outcomes).await);
                 },
-                () = node.falls_silent(hedge_after) => {}
+                () = node.falls_silent(hedge_after, margin) => {}
             }
         }
         while let Some(answer) = calls.next().await {
@@ -217,6 +247,17 @@ impl Node {
                 *heard_of_quorum.lock().expect("no holder panics") = Some(Instant::now());
             }
             sleep(REMIND_EVERY).await;
+        }
+    }
+
+    /// A new connection to a distant node costs two round trips, and when a near one fails, every batch on its way needs one.
+    async fn keep_warm(self: Arc<Self>) {
+        loop {
+            sleep(WARM_EVERY).await;
+            let distance = self.round_trips().quickest(Instant::now());
+            if self.is_live() && distance.is_some_and(|it| it >= DISTANT_FROM) {
+                join_all((0..WARM_CONNECTIONS).map(|_| self.remind())).await;
+            }
         }
     }
 

@@ -15,18 +15,24 @@ use crate::{Group, batcher::Batcher, dispatch::Dispatcher, public::MAX_INQUIRIES
 pub struct Groups {
     /// A drained group keeps its route until it is removed, since retries still come.
     routes: RwLock<BTreeMap<GroupId, Arc<Route>>>,
-    /// Any node takes any shard's uploads, so all shards share one batcher. It is for these addresses.
-    to_nodes: Mutex<Option<(Vec<String>, Arc<Batcher>)>>,
+    to_nodes: Mutex<ToNodes>,
     pub settings: Arc<Settings>,
 }
 
-/// The ways to one group.
+/// Any node takes any shard's uploads, but a counter reads them soonest from its own store. So each home has a batcher.
+struct ToNodes {
+    all: Dispatcher,
+    /// By the addresses of the home's nodes.
+    batchers: BTreeMap<Vec<String>, Arc<Batcher>>,
+}
+
+/// The ways to one shard.
 pub struct Route {
     /// For uploads.
     pub batcher: Arc<Batcher>,
-    /// For anything else.
+    /// For anything else. The home's nodes come first.
     pub replicas: Replicas,
-    /// The addresses of the group's own machines.
+    /// The addresses of its home's machines.
     pub members: Vec<String>,
     pub inquiries: Semaphore,
 }
@@ -40,11 +46,10 @@ impl Groups {
         settings: Arc<Settings>,
     ) -> Arc<Self> {
         // These serve until there is a configuration.
-        let nodes = Vec::from_iter(first.iter().flat_map(|it| it.addresses.clone()));
-        let shared = batcher(&client, &nodes);
-        let route = |it: Group| (it.id, Route::new(&client, it.id, shared.clone(), &nodes, it.addresses));
+        let mut to_nodes = ToNodes::new(&client, first.iter().flat_map(|it| it.addresses.clone()).collect());
+        let route = |it: Group| (it.id, to_nodes.route(&client, it.id, it.addresses));
         let routes = RwLock::new(first.into_iter().map(route).collect());
-        let groups = Arc::new(Self { routes, to_nodes: Mutex::new(Some((nodes, shared))), settings });
+        let groups = Arc::new(Self { routes, to_nodes: to_nodes.into(), settings });
         let follower = groups.clone();
         tokio::spawn(async move { follower.settings.watch(|| follower.reroute(&client, &dial)).await });
         groups
@@ -95,33 +100,29 @@ impl Groups {
         let configuration = self.configuration();
         let (document, nodes) = (&configuration.document, nodes_in_order(&configuration, dial));
         let mut to_nodes = self.to_nodes.lock().expect("no holder panics");
-        to_nodes.take_if(|(addresses, _)| *addresses != nodes);
+        if to_nodes.all.addresses() != nodes {
+            *to_nodes = ToNodes::new(client, nodes);
+        }
         let mut routes = self.routes.write().expect("no writer panics");
         routes.retain(|id, _| !document.removed.contains(id));
         for &id in document.groups.keys().filter(|id| !document.removed.contains(id)) {
-            let batcher = to_nodes.get_or_insert_with(|| (nodes.clone(), batcher(client, &nodes))).1.clone();
-            let own = document.triples.get(&id).into_iter().flat_map(|triple| triple.nodes.values());
-            let members = own.map(|node| address_of(node, dial)).collect();
-            routes.insert(id, Route::new(client, id, batcher, &nodes, members));
+            let home = document.triples.get(&document.home_of(id)).into_iter().flat_map(|it| it.nodes.values());
+            routes.insert(id, to_nodes.route(client, id, home.map(|node| address_of(node, dial)).collect()));
         }
     }
 }
 
-impl Route {
-    fn new(
-        client: &Client,
-        id: GroupId,
-        batcher: Arc<Batcher>,
-        nodes: &[String],
-        members: Vec<String>,
-    ) -> Arc<Self> {
-        let replicas = Replicas::new(client.clone().with_header(GROUP_HEADER, id.0), nodes.to_vec());
-        Arc::new(Self { batcher, replicas, members, inquiries: Semaphore::new(MAX_INQUIRIES) })
+impl ToNodes {
+    fn new(client: &Client, nodes: Vec<String>) -> Self {
+        Self { all: Dispatcher::new(client.clone(), nodes).with_reminders(), batchers: BTreeMap::new() }
     }
-}
 
-fn batcher(client: &Client, nodes: &[String]) -> Arc<Batcher> {
-    Arc::new(Batcher::start(Dispatcher::new(client.clone(), nodes.to_vec()).with_reminders()))
+    fn route(&mut self, client: &Client, shard: GroupId, members: Vec<String>) -> Arc<Route> {
+        let dispatcher = self.all.for_home(&members);
+        let replicas = Replicas::new(client.clone().with_header(GROUP_HEADER, shard.0), dispatcher.addresses());
+        let batcher = self.batchers.entry(members.clone()).or_insert_with(|| Batcher::start(dispatcher).into());
+        Arc::new(Route { batcher: batcher.clone(), replicas, members, inquiries: Semaphore::new(MAX_INQUIRIES) })
+    }
 }
 
 /// Every front prefers the same nodes, so that their batches share commits.

@@ -15,8 +15,9 @@ pub mod fuzzing;
 mod in_hand;
 mod lookup;
 mod losses;
+mod mates;
 mod partials;
-mod ranks;
+pub(crate) mod ranks;
 mod refill;
 mod release;
 mod repair;
@@ -77,8 +78,9 @@ pub(crate) struct Counter {
     pages: Cache<Bytes, 64>,
     /// The node whose store last had what was looked for.
     last_source: AtomicU32,
-    /// The address that last gave each group's partial.
-    preferred: Mutex<BTreeMap<GroupId, String>>,
+    /// The address that last gave each shard's partial, and since when it has.
+    preferred: Mutex<BTreeMap<GroupId, (String, Instant)>>,
+    mates: mates::Mates,
     // These bound memory and disk, and leave cores for receipts.
     counts: Semaphore,
     drafts: Semaphore,
@@ -105,6 +107,7 @@ impl Default for Counter {
             pages: Cache::default(),
             last_source: AtomicU32::default(),
             preferred: Mutex::default(),
+            mates: Default::default(),
             counts: Semaphore::new(2),
             drafts: Semaphore::new(4),
             sorts: Semaphore::new(1),

@@ -13,7 +13,7 @@ use protocol::{
 };
 use tokio::time::{sleep, timeout};
 
-use super::{Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, Node, OVERTAKEN_BY, PATIENCE};
+use super::{AWAY_FROM_HOME, DISTANT_FROM, Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, Node, OVERTAKEN_BY, PATIENCE};
 
 /// More would multiply the work just when all are slow. The rest have their turn once these are back.
 const MAX_PROBED_NODES: usize = 3;
@@ -24,29 +24,37 @@ impl Dispatcher {
         self.nodes.iter().filter(|it| it.is_passed_over() && it.says_it_can_commit()).take(MAX_PROBED_NODES)
     }
 
+    /// What to allow for distance, beyond the limits for nodes that are close together. A commit across regions takes two round
+    /// trips, and any of its calls may need two more for a new connection.
+    pub(super) fn margin(&self, now: Instant) -> Duration {
+        let home = self.nodes[..self.at_home].iter();
+        let farthest = home.filter_map(|node| node.round_trips().quickest(now)).max();
+        farthest.filter(|it| *it >= DISTANT_FROM).map_or(Duration::ZERO, |it| (2 * it).min(PATIENCE / 4))
+    }
+
     /// How long a node may have a batch that so many `others` have already. It grows when all are slow, or else copies would swamp them.
-    pub(super) fn hedge_after(&self, others: usize) -> Duration {
+    pub(super) fn hedge_after(&self, others: usize, margin: Duration) -> Duration {
         let last = self.nodes.iter().filter_map(|node| node.timings().last()).max();
-        (last.map_or(Duration::ZERO, |(_, took)| took.min(PATIENCE / 4)) + NODE_SILENCE)
+        (last.map_or(margin, |(_, took)| took.min(PATIENCE / 4)) + NODE_SILENCE + margin)
             * (1 << others.min(8))
     }
 
-    /// The first that is neither late nor far away takes every batch, so load spreads only as far as it must.
+    /// The home's first node that is neither late nor far away takes every batch, so load spreads only as far as it must.
     pub(super) fn in_order(&self, now: Instant) -> Vec<&Node> {
         let usual = self.usual(now);
         let distance = |node: &Node| node.round_trips().quickest(now);
         let nearest = self.nodes.iter().filter_map(|node| distance(node)).min().unwrap_or_default();
-        let mut nodes = Vec::from_iter(self.nodes.iter().map(|node| &**node));
-        nodes.sort_by_cached_key(|node| {
+        let mut nodes = Vec::from_iter(self.nodes.iter().map(|node| &**node).enumerate());
+        nodes.sort_by_cached_key(|(place, node)| {
             let further_by = distance(node).unwrap_or_default().saturating_sub(nearest);
-            let late_by = node.timings().late_by(usual, now).max(further_by);
+            let late_by = node.timings().late_by(usual, now).max(further_by) + AWAY_FROM_HOME * u32::from(*place >= self.at_home);
             (
                 !node.says_it_can_commit(),
                 node.is_passed_over(),
                 late_by.as_millis() / (2 * LATENESS_STEP).as_millis(),
             )
         });
-        nodes
+        nodes.into_iter().map(|(_, node)| node).collect()
     }
 
     /// One node may lack a key or an offer that the others have. So what `first` did not know is shown to the one that has read furthest.
@@ -67,7 +75,7 @@ impl Dispatcher {
         let second = others.min_by_key(|node| (!node.says_it_can_commit(), Reverse(node.time.load(Relaxed))));
         // There is no hurry if nobody's answer is held up.
         let patience =
-            if unknown.len() == outcomes.len() { PATIENCE } else { self.usual(now) + NODE_SILENCE };
+            if unknown.len() == outcomes.len() { PATIENCE } else { self.usual(now) + NODE_SILENCE + self.margin(now) };
         if let Some(second) = second
             && let Ok(Some(answers)) = timeout(patience, second.call(encode(&unknown).into())).await
         {
@@ -91,13 +99,13 @@ impl Node {
     }
 
     /// Resolves when a batch that is sent to this node now should go to another as well.
-    pub(super) async fn falls_silent(&self, at_the_soonest: Duration) {
+    pub(super) async fn falls_silent(&self, at_the_soonest: Duration, margin: Duration) {
         let sent = Instant::now();
         sleep(at_the_soonest).await;
         while let Health::Answering { asked, last, .. } = self.health()
-            && asked <= sent + OVERTAKEN_BY
+            && asked <= sent + OVERTAKEN_BY + margin
         {
-            match NODE_SILENCE.saturating_sub(last.elapsed()) {
+            match (NODE_SILENCE + margin).saturating_sub(last.elapsed()) {
                 Duration::ZERO => self.set(Health::PassedOver { probed: Instant::now() }),
                 left => sleep(left).await,
             }
@@ -126,13 +134,9 @@ mod tests {
         for (nodes, expected) in cases {
             let dispatcher = Dispatcher::new(Client::plain(), ["a", "b", "c"].map(String::from).into());
             let now = Instant::now();
-            let note = |timings: &mut crate::lateness::Timings, ms| {
-                let asked = timings.ask(now - Duration::from_millis(ms));
-                timings.answered(asked, now);
-            };
             for (node, (answers, round_trip, can_commit)) in dispatcher.nodes.iter().zip(nodes) {
-                answers.iter().for_each(|ms| note(&mut node.timings(), *ms));
-                note(&mut node.round_trips(), round_trip);
+                answers.iter().for_each(|ms| note(&mut node.timings(), now, *ms));
+                note(&mut node.round_trips(), now, round_trip);
                 *node.had_quorum.lock().unwrap() = can_commit.then_some(now);
             }
             assert_eq!(
@@ -141,6 +145,48 @@ mod tests {
                 "{nodes:?}"
             );
         }
+    }
+
+    /// Notes an answer that took so many `ms`.
+    fn note(timings: &mut crate::lateness::Timings, now: Instant, ms: u64) {
+        let asked = timings.ask(now - Duration::from_millis(ms));
+        timings.answered(asked, now);
+    }
+
+    /// Two triples, `abc` and `def`, with these round trips.
+    fn triples(now: Instant, round_trips: [u64; 3]) -> Dispatcher {
+        let all = Dispatcher::new(Client::plain(), "abcdef".chars().map(String::from).collect());
+        for (node, ms) in all.nodes.iter().zip(round_trips.into_iter().cycle()) {
+            note(&mut node.round_trips(), now, ms);
+            *node.had_quorum.lock().unwrap() = Some(now);
+        }
+        all.for_home(&["d", "e", "f"].map(String::from))
+    }
+
+    #[test]
+    fn a_batch_goes_to_its_homes_nearest_node_and_to_another_triple_only_if_the_home_is_very_late() {
+        let now = Instant::now();
+        let dispatcher = triples(now, [70, 1, 70]);
+        let order = || String::from_iter(dispatcher.in_order(now).iter().map(|it| &it.address[..]));
+        assert_eq!(order(), "edfbac");
+        for (ms, expected) in [(5, 'e'), (95, 'e'), (125, 'b')] {
+            dispatcher.nodes[..3].iter().for_each(|node| note(&mut node.timings(), now, ms));
+            let at_home = order().starts_with(['d', 'e', 'f']);
+            assert_eq!((at_home, order().starts_with('b')), (expected == 'e', expected == 'b'), "{ms} ms");
+        }
+    }
+
+    #[test]
+    fn a_commit_across_regions_has_time_for_a_new_connection_before_it_is_hedged() {
+        let now = Instant::now();
+        let waits = |round_trips, commit_ms| {
+            let dispatcher = triples(now, round_trips);
+            let wait = || dispatcher.hedge_after(0, dispatcher.margin(now)).as_millis();
+            let at_first = wait();
+            note(&mut dispatcher.nodes[0].timings(), now, commit_ms);
+            [at_first, wait()]
+        };
+        assert_eq!([waits([1, 70, 70], 144), waits([1, 2, 2], 8)], [[340, 344], [60, 68]]);
     }
 
     #[tokio::test]

@@ -48,7 +48,8 @@ struct Voter {
 pub(super) async fn cluster(State(shared): State<Shared>) -> Json<ClusterHealth> {
     let _turn = ASKING.acquire().await;
     let weights = &shared.mirror.look(weights).flatten().unwrap_or_default();
-    let groups = shared.groups.all().into_iter();
+    let configuration = shared.groups.configuration();
+    let groups = shared.groups.all().into_iter().filter(|(id, _)| configuration.document.home_of(*id) == *id);
     let groups = groups.map(async |(id, route)| GroupHealth {
         id,
         weight: weights.get(&id).copied(),

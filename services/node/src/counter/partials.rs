@@ -18,13 +18,15 @@ use enclave_host::{
     preparing::Sources,
 };
 use protocol::{CheckedKey, GroupId, Hash, Slots};
+use segment::NodeId;
+use tokio::time::Instant;
 
 use super::{
     agenda::root_for,
     build_of,
     checkpoints::{self, GONE},
     files::{Kind, RootName},
-    lock,
+    lock, ranks,
     stores::Stores,
 };
 use crate::{Node, node::Setback};
@@ -91,15 +93,17 @@ impl<'a> Errands<'a> {
         Self { stores, build, secret, slots, in_use: Mutex::default() }
     }
 
-    fn is_of_a_shard(&self, key: &CheckedKey) -> bool {
-        self.stores.node.configuration.borrow().document.is_shard(key.group)
+    /// To load every shard's checkpoint on every node that drafts would take work by the square of the deployment.
+    fn is_at_home(&self, key: &CheckedKey) -> bool {
+        let node = self.stores.node;
+        ranks::home_nodes(&node.configuration.borrow(), key.group).contains(&node.config.id)
     }
 }
 
 impl Sources for Errands<'_> {
     /// Another build's partial comes over an attested connection, even from this same host.
     async fn own_partial(&self, key: &CheckedKey, id: PartialId) -> Result<Option<Source>, Setback> {
-        if !self.is_of_a_shard(key) || key.build() != self.build {
+        if !self.is_at_home(key) || key.build() != self.build {
             return Ok(None);
         }
         let state = state_for(self.stores, id).await?;
@@ -108,23 +112,35 @@ impl Sources for Errands<'_> {
 
     async fn own_chunk(&self, key: &CheckedKey, name: Hash) -> Result<Option<Bytes>, Setback> {
         let root = root_for(&self.stores.node.log.borrow().catalog, key, self.slots);
-        match root.filter(|_| self.is_of_a_shard(key)) {
+        match root.filter(|_| self.is_at_home(key)) {
             Some(root) => chunk_of(self.stores, root, name).await,
             None => Ok(None),
         }
     }
 
+    /// Any node can give any partial, so the last resort is this one.
     async fn addresses(&self, key: &CheckedKey) -> Result<Vec<String>, Setback> {
         let node = self.stores.node;
-        let logged = node.configuration.borrow().document.partials_of(key.group);
-        let mut addresses = Vec::from_iter(logged.iter().map(|it| node.config.dialled(it).to_owned()));
-        let preferred = lock(&node.counter.preferred);
-        addresses.sort_by_key(|address| Some(address) != preferred.get(&key.group));
+        let (configuration, own) = (node.configuration.borrow().clone(), node.config.id);
+        let mut givers = ranks::givers_of(&configuration, key.group);
+        givers.extend(Some(own).filter(|own| !givers.contains(own)));
+        let address = |id: NodeId| {
+            let (_, giver) = configuration.document.nodes().find(|it| it.0 == id.0)?;
+            Some(node.config.dialled(&giver.partials).to_owned())
+        };
+        let mut addresses = Vec::from_iter(givers.into_iter().filter_map(address));
+        let preferred = lock(&node.counter.preferred).get(&key.group).cloned();
+        let preferred = preferred.filter(|(_, since)| since.elapsed() < node.silence()).map(|it| it.0);
+        addresses.sort_by_key(|address| Some(address) != preferred.as_ref());
         Ok(addresses)
     }
 
+    /// That lasts for a silence, however often it answers. Then the first in order has another chance.
     fn prefer(&self, group: GroupId, address: &str) {
-        lock(&self.stores.node.counter.preferred).insert(group, address.to_owned());
+        let mut preferred = lock(&self.stores.node.counter.preferred);
+        if preferred.get(&group).is_none_or(|it| it.0 != address || it.1.elapsed() >= self.stores.node.silence()) {
+            preferred.insert(group, (address.to_owned(), Instant::now()));
+        }
     }
 
     fn pass(&self) -> &Pass {

@@ -76,7 +76,7 @@ pub(super) async fn publish(turn: &Turn, shard: GroupId, entry: &ReleaseEntry) -
     Ok(())
 }
 
-fn own_drafts(node: &Node, entry: &ReleaseEntry) -> Vec<FileName> {
+pub(super) fn own_drafts(node: &Node, entry: &ReleaseEntry) -> Vec<FileName> {
     let draft = Some(Label::of_draft(entry));
     node.store.list_files().into_iter().filter(|name| Label::of(name) == draft).collect()
 }

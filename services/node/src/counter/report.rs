@@ -12,7 +12,7 @@ use protocol::{
 };
 use transport::{Callers, Metrics, Party, Problem};
 
-use super::{Counter, files::numbers_in, lock, stores::Stores, turns::WORK_PATH};
+use super::{Counter, files::numbers_in, lock, mates, stores::Stores};
 use crate::Node;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -20,9 +20,9 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TROUBLES_SHOWN: usize = 3;
 
 pub(crate) fn routes(callers: &Callers) -> Router<Arc<Node>> {
-    let work = get(async |State(node): State<Arc<Node>>| encode(&node.counter.turns.at_work()));
+    let work = get(async |State(node): State<Arc<Node>>| mates::answer(&node));
     callers
-        .guard(&[Party::Aggregator], super::in_hand::routes().route(WORK_PATH, work))
+        .guard(&[Party::Aggregator], super::in_hand::routes().route(mates::WORK_PATH, work))
         .merge(callers.guard(&[Party::Front], Router::new().route(UNPUBLISHED_PATH, get(unpublished))))
 }
 

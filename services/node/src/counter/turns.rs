@@ -14,26 +14,26 @@ use std::{
 use bytes::Bytes;
 use enclave_host::Enclave;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, Slot, decode};
+use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, Slot};
+use segment::NodeId;
 use tokio::{
     task::JoinHandle,
     time::{Instant, sleep},
 };
-use transport::Method;
 
-use super::{agenda::Task, count, files::Label, lock, losses, ranks, release, stores::Stores};
+use super::{agenda::Task, count, files::Label, lock, losses, mates, ranks, release, stores::Stores};
 use crate::{Node, node::Setback};
 
-/// `GET` the ids of the tasks that a node is doing, and has had no trouble with.
-pub(super) const WORK_PATH: &str = "/v1/work";
-/// How long each rank waits for the one before it, and then how often it asks whether anyone is at work.
+/// How long each rank waits for the one before it, and how often it asks whether anyone is at work.
 const TURN: Duration = Duration::from_millis(400);
-/// No node waits for more turns than this, however many there are.
-const MAX_TURNS: u32 = 12;
 /// Most checkpoints are used before anyone has to ask whether they exist.
 const TURNS_BEFORE_CHECK: u32 = 3;
-/// A node that says it is at work is given this many silences. A large sort takes minutes.
-const SILENCES_AT_WORK: u32 = 10;
+/// Each earlier rank is given this many silences for a task that is due, while it says that it is at work.
+const SILENCES_AT_WORK: u32 = 20;
+/// A count that ended an enclave is tried again after this many.
+const SILENCES_AFTER_A_CRASH: u32 = 10;
+/// Other nodes may take this long to see that a task is done, since the log does not show which numbers the ledger has.
+const REPORTED_AFTER_ITS_END: Duration = Duration::from_secs(4);
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A task fails for so long before that is logged.
@@ -43,9 +43,9 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(90);
 /// A task that is done stays on the agenda until this node's log shows that.
 const REPEAT_AFTER: Duration = Duration::from_secs(10);
 
-/// The tasks in hand, by id.
+/// The tasks in hand by id, and when each ended that this node was lately working on.
 #[derive(Default)]
-pub(super) struct Turns(Mutex<BTreeMap<Hash, Running>>);
+pub(super) struct Turns(Mutex<BTreeMap<Hash, Running>>, Mutex<BTreeMap<Hash, Instant>>);
 
 struct Running {
     turn: Arc<Turn>,
@@ -56,6 +56,8 @@ struct Running {
 pub(super) struct Turn {
     pub node: Arc<Node>,
     task: Task,
+    /// How many entries this node had read when it found the task.
+    found_at: u64,
     progress: Mutex<Progress>,
     has_warned: AtomicBool,
     /// The enclave that is counting its sections, or that ended while it was.
@@ -69,15 +71,26 @@ enum Progress {
 }
 
 impl Turns {
-    /// Starts those of `tasks` that are new, and stops all others.
+    /// Starts those of `tasks` that are new and may fall to this node, and stops all others.
     pub fn set(&self, node: &Arc<Node>, tasks: impl Iterator<Item = Task>) {
+        let configuration = node.configuration.borrow().clone();
+        let tasks = tasks.filter(|task| {
+            ranks::nodes_for(&configuration, task).contains(&node.config.id)
+                || matches!(task, Task::Publish(_, entry) if !release::own_drafts(node, entry).is_empty())
+        });
         let (tasks, mut running) = (BTreeMap::from_iter(tasks.map(|it| (it.id(), it))), lock(&self.0));
+        let done = running.iter().filter(|(id, it)| !tasks.contains_key(id) && it.turn.is_working());
+        let mut lately = lock(&self.1);
+        lately.retain(|_, then| then.elapsed() < REPORTED_AFTER_ITS_END);
+        lately.extend(done.map(|(id, _)| (*id, Instant::now())));
+        lately.retain(|id, _| !tasks.contains_key(id));
         running.retain(|id, _| tasks.contains_key(id));
         for (id, task) in tasks {
             running.entry(id).or_insert_with(|| {
                 let turn = Arc::new(Turn {
                     node: node.clone(),
                     task,
+                    found_at: node.counter.agenda().read,
                     progress: Progress::Waiting.into(),
                     has_warned: false.into(),
                     counting_in: Mutex::default(),
@@ -87,10 +100,11 @@ impl Turns {
         }
     }
 
-    /// What [`WORK_PATH`] answers.
+    /// What [`mates::WORK_PATH`] answers.
     pub fn at_work(&self) -> BTreeSet<Hash> {
-        let is_working = |it: &Running| matches!(*lock(&it.turn.progress), Progress::Working);
-        lock(&self.0).iter().filter(|(_, it)| is_working(it)).map(|(id, _)| *id).collect()
+        let (running, lately) = (lock(&self.0), lock(&self.1));
+        let done = lately.iter().filter(|(_, then)| then.elapsed() < REPORTED_AFTER_ITS_END).map(|it| *it.0);
+        running.iter().filter(|(_, it)| it.turn.is_working()).map(|(id, _)| *id).chain(done).collect()
     }
 
     /// Each key and slot whose sections this node's enclave has been given, and could not count.
@@ -173,7 +187,7 @@ impl Turn {
         let failing_for = self.failing_for();
         // Another try may end the next enclave too, which must give receipts meanwhile.
         let pause = match self.has_ended_an_enclave() {
-            true => self.node.silence() * SILENCES_AT_WORK,
+            true => self.node.silence() * SILENCES_AFTER_A_CRASH,
             false => (failing_for / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE),
         };
         match failing_for >= QUIET_FOR && !self.has_warned.swap(true, Relaxed) {
@@ -201,6 +215,11 @@ impl Turn {
     pub fn recover(&self) {
         *lock(&self.progress) = Progress::Working;
         self.has_warned.store(false, Relaxed);
+    }
+
+    /// Whether the task may log its result yet.
+    pub fn is_due(&self) -> bool {
+        !matches!(&self.task, Task::Count(count) if count.slot >= self.node.counter.agenda().finished_below)
     }
 
     async fn take(self: Arc<Self>) {
@@ -236,37 +255,59 @@ impl Turn {
         }
     }
 
+    /// Each rank must find nobody at work once more often in a row than the last, so that they take over one at a time.
     async fn wait_for_turn(&self) {
-        let nodes = ranks::nodes_for(&self.node.configuration.borrow(), &self.task);
-        let rank = nodes.iter().position(|id| *id == self.node.config.id).map_or(MAX_TURNS, |it| it as u32);
-        let turns = rank.min(MAX_TURNS) + TURNS_BEFORE_CHECK * u32::from(matches!(self.task, Task::Check(_)));
-        if turns == 0 {
-            return;
-        }
-        sleep(TURN * turns).await;
-        let until = Instant::now() + self.node.silence() * SILENCES_AT_WORK;
-        while Instant::now() < until && self.is_anyone_at_work().await {
-            sleep(TURN * turns).await;
+        let (mut idle, mut due_since, patience) = (0, None, mates::patience(&self.node));
+        loop {
+            let (rank, is_at_home) = self.place();
+            if idle >= rank + TURNS_BEFORE_CHECK * u32::from(matches!(self.task, Task::Check(_))) {
+                return;
+            }
+            sleep(TURN).await;
+            let due_for = self.is_due().then(|| due_since.get_or_insert_with(Instant::now).elapsed());
+            if due_for.is_some_and(|it| it >= self.node.silence() * SILENCES_AT_WORK * rank.max(1)) {
+                return;
+            }
+            // Most tasks are done before a stand-in has to ask.
+            let may_ask = is_at_home || due_for.is_some_and(|it| it + TURN >= patience);
+            idle = if may_ask && !self.is_anyone_at_work().await { idle + 1 } else { 0 };
         }
     }
 
+    /// This node's rank, and whether it is at the task's home. One that only holds the draft comes last.
+    fn place(&self) -> (u32, bool) {
+        let (configuration, own) = (self.node.configuration.borrow(), self.node.config.id);
+        let nodes = ranks::nodes_for(&configuration, &self.task);
+        let rank = nodes.iter().position(|id| *id == own).unwrap_or(nodes.len());
+        let triple = |id: &NodeId| configuration.document.triple_of(id.0).map(|it| it.0);
+        (rank as u32, nodes.first().and_then(triple) == triple(&own))
+    }
+
+    /// The home's nodes ask only each other.
     async fn is_anyone_at_work(&self) -> bool {
-        let (node, id) = (&self.node, self.task.id());
-        let configuration = node.configuration.borrow().clone();
+        let (node, id, (rank, is_at_home)) = (&self.node, self.task.id(), self.place());
         let mut calls = FuturesUnordered::new();
-        for (_, other) in configuration.document.nodes().filter(|(id, _)| *id != node.config.id.0) {
-            let address = node.config.dialled(&other.host);
-            calls.push(
-                async move { node.client.call(Method::GET, address, WORK_PATH, Bytes::new(), TURN).await },
-            );
+        {
+            let configuration = node.configuration.borrow();
+            let own = configuration.document.triple_of(node.config.id.0).map(|it| it.1);
+            let is_mate = |other: NodeId| own.is_some_and(|own| own.nodes.contains_key(&other.0));
+            for (place, other) in (0..).zip(ranks::nodes_for(&configuration, &self.task)) {
+                if place != rank && (!is_at_home || is_mate(other)) {
+                    let needs = if place < rank { self.found_at } else { 0 };
+                    calls.push(node.counter.mates.is_at_work(node, other, id, needs));
+                }
+            }
         }
-        while let Some(answer) = calls.next().await {
-            let ids = answer.ok().and_then(|it| decode::<BTreeSet<Hash>>(&it.ok().ok()?.body).ok());
-            if ids.is_some_and(|ids| ids.contains(&id)) {
+        while let Some(is_at_work) = calls.next().await {
+            if is_at_work {
                 return true;
             }
         }
         false
+    }
+
+    fn is_working(&self) -> bool {
+        matches!(*lock(&self.progress), Progress::Working)
     }
 
     fn failing_for(&self) -> Duration {

@@ -101,7 +101,7 @@ fn a_release_is_drafted_until_it_is_charged_from_the_last_close_in_its_range() {
 }
 
 #[test]
-fn work_is_spread_over_the_shards_own_triple_and_then_falls_to_others() {
+fn work_is_spread_over_the_shards_own_triple_and_then_falls_to_one_that_is_not_drained() {
     let mut configuration = World::new(&[]).configuration;
     let node = |id| (id, Node { machine: String::new(), host: String::new(), partials: String::new() });
     let triple = |it: u32| (GroupId(it), Triple { nodes: (3 * it..3 * it + 3).map(node).collect() });
@@ -109,6 +109,6 @@ fn work_is_spread_over_the_shards_own_triple_and_then_falls_to_others() {
     configuration.document.lost_nodes.insert(2);
     configuration.drained.insert(GroupId(1));
     let orders = Vec::from_iter((0..24).map(|slot| nodes_for(&configuration, &count(slot, &[1], None))));
-    assert!(orders.iter().all(|nodes| nodes.iter().map(|id| id.0 / 3).eq([0, 0, 2, 2, 2, 1, 1, 1])));
+    assert!(orders.iter().all(|nodes| nodes.iter().map(|id| id.0 / 3).eq([0, 0, 2, 2, 2])));
     assert!([0, 1].iter().all(|first| orders.iter().any(|nodes| nodes[0] == NodeId(*first))));
 }
