@@ -25,6 +25,7 @@ use crate::{
     disks,
     impostor::{Impostor, Lie},
     settling,
+    sites::site,
     timeline::seconds,
     workload::{Action, Fault, Role, When},
     world::World,
@@ -279,7 +280,7 @@ impl Faults {
                 victims.retain(|victim| !is_leader(victim));
             }
         }
-        if role != Role::All && (action != Action::KillAll || leaders) {
+        if !matches!(role, Role::All | Role::Site) && (action != Action::KillAll || leaders) {
             victims.truncate(count as usize);
         }
         victims.sort_by_key(|victim| victim.node());
@@ -387,6 +388,7 @@ fn members<'a>(cluster: &'a TestCluster, fault: &Fault) -> Vec<&'a Process> {
         Role::Front => Kind::Front,
         Role::Issuer => Kind::Issuer,
         Role::Relay => Kind::Relay,
+        Role::Site => return cluster.present().filter(|it| site(it.node(), true) == fault.site).collect(),
         Role::All => return cluster.present().collect(),
     };
     cluster

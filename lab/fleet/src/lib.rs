@@ -39,6 +39,7 @@ mod schedule;
 mod served;
 mod settling;
 mod share;
+mod sites;
 mod stock;
 mod stuffing;
 mod test_cluster;

@@ -37,6 +37,7 @@ use crate::{
     recorder::Recorder,
     recovery,
     report::Score,
+    sites::can_be_regions,
     stock::Stock,
     timeline::{self, Timeline, agreed_plan, midnight, moment, seconds},
     turnstile::Turnstile,
@@ -161,6 +162,7 @@ async fn run_in(
                 volatile_disks,
                 slow_disks,
                 between_sites,
+                regions: can_be_regions(shape) && (!between_sites.is_zero() || strikes_a_site(&workload)),
                 days_per_token,
             };
             let cluster =
@@ -255,7 +257,15 @@ fn check_victims(workload: &Workload, shape: Shape, is_kept: bool) -> Result<()>
     ensure!(!workload.fault.iter().any(uncut), "a group that an upgrade adds cannot be isolated");
     let hits_issuer = workload.fault.iter().any(|fault| fault.role == workload::Role::Issuer);
     ensure!(shape.tokens || !hits_issuer, "a fault names the issuer, which --tokens off leaves out");
+    ensure!(
+        can_be_regions(shape) || !strikes_a_site(workload),
+        "a fault names a site, which needs --fronts 3"
+    );
     Ok(())
+}
+
+fn strikes_a_site(workload: &Workload) -> bool {
+    workload.fault.iter().any(|fault| fault.role == workload::Role::Site)
 }
 
 async fn judge(history: PathBuf) -> Result<checker::Judgement> {

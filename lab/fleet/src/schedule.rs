@@ -177,6 +177,7 @@ fn fault(dice: &mut Dice, shape: Shape, at_s: f64) -> Fault {
         action,
         role,
         group: dice.random_range(0..shape.groups),
+        site: 1,
         when: if dice.random_bool(0.25) { When::Release } else { When::Time },
         count: if dice.random_bool(0.2) { 2 } else { 1 },
         // From less than an election takes to more than a silent voter is given.

@@ -7,12 +7,16 @@ use std::{
 };
 
 use anyhow::Result;
-use deployment::{Binaries, Cluster, Link, Loopback, Node, Options, Process, Role, Shape, Topology, init};
+use deployment::{Binaries, Cluster, Link, Loopback, Options, Process, Role, Shape, Topology, init};
 use platform::ClockPlan;
 use power_cut::SlowDisk;
 use protocol::RunLength;
 
-use crate::{VolatileDisks, links::Links};
+use crate::{
+    VolatileDisks,
+    links::Links,
+    sites::{in_regions, site},
+};
 
 /// Ample for a few loaded cores.
 const START_WAIT: Duration = Duration::from_secs(180);
@@ -42,8 +46,10 @@ pub struct ClusterOptions<'a> {
     pub volatile_disks: bool,
     /// Whether they get disks that can be slowed instead.
     pub slow_disks: bool,
-    /// The round trip between any two of three sites, over proxied links.
+    /// The round trip between any two sites, over proxied links.
     pub between_sites: Duration,
+    /// Whether the topology names those sites as its regions.
+    pub regions: bool,
     /// For how many days a token is good, if not for the usual number.
     pub days_per_token: Option<RunLength>,
 }
@@ -63,13 +69,14 @@ impl TestCluster {
             volatile_disks,
             slow_disks,
             between_sites,
+            regions,
             days_per_token,
         } = options;
         let (loopback, clock) = (Loopback::reserve()?, folder.join("clock.json"));
         plan.write(&clock)?;
         let (mut links, mut failure) = (Links::default(), Ok(()));
         let delay = |link: Link<'_>| {
-            if site(link.from) == site(link.to) { Duration::ZERO } else { between_sites / 2 }
+            if site(link.from, regions) == site(link.to, regions) { Duration::ZERO } else { between_sites / 2 }
         };
         let mut dial =
             |link: Link<'_>| match links.proxy(link.to.address(link.service), cut_by(link), delay(link)) {
@@ -86,8 +93,8 @@ impl TestCluster {
             days_per_token: days_per_token.unwrap_or(RunLength::DEFAULT),
             ..Options::default()
         };
-        let deployment =
-            init(&Topology::local(shape, &loopback.address()), folder.join("deployment"), options)?;
+        let topology = if regions { in_regions } else { Topology::local }(shape, &loopback.address());
+        let deployment = init(&topology, folder.join("deployment"), options)?;
         failure?;
         let cluster = Cluster::new(deployment, binaries)?;
         if let Some(cpus) = cpus {
@@ -141,11 +148,6 @@ fn cut_by(Link { from, to, .. }: Link<'_>) -> Vec<String> {
     } else {
         vec![from.name.clone(), to.name.clone()]
     }
-}
-
-/// Each role's machines are numbered from 1, and take the three sites in turn.
-fn site(node: &Node) -> Option<u32> {
-    Some(node.machine.rsplit('-').next()?.parse::<u32>().ok()? % 3)
 }
 
 fn give_slow_disk(process: &Process) -> (String, SlowDisk) {

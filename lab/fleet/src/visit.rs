@@ -103,8 +103,8 @@ impl<'a> Visit<'a> {
         let dialer = if goal == Goal::Tokens { &world.dialer } else { self.dialer };
         let dial = |turn| match &detour {
             Some(impostor) => dialer.line(impostor, world.timeout()),
-            None => dialer
-                .line(world.entrance(turn), world.timeout())
+            None => world
+                .line_to_any(dialer, world.entrances(), turn)
                 .through(world.pools.get(&network.connections)),
         };
         let mut line = dial(self.turn);

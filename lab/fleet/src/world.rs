@@ -139,8 +139,19 @@ impl World {
 
     /// The fronts take turns, or the relays if there are any.
     pub fn entrance(&self, turn: usize) -> &str {
-        let entrances = if self.relays.is_empty() { &self.fronts } else { &self.relays };
-        &entrances[turn % entrances.len()]
+        &self.entrances()[turn % self.entrances().len()]
+    }
+
+    /// The relays, or else the fronts.
+    pub fn entrances(&self) -> &[String] {
+        if self.relays.is_empty() { &self.fronts } else { &self.relays }
+    }
+
+    /// A phone's line to that one of `servers` whose `turn` it is, or with `retry.failover_ms` to any that takes a connection.
+    pub fn line_to_any<'a>(&self, dialer: &'a Dialer, servers: &'a [String], turn: usize) -> Line<'a> {
+        let line = dialer.line(&servers[turn % servers.len()], self.timeout());
+        let patience = seconds(self.workload.retry.failover_ms / 1000.0);
+        if patience.is_zero() { line } else { line.failing_over(servers, patience) }
     }
 
     /// Whether that phone's app sends its uploads by Oblivious HTTP. Most do not, but both ways are to be tried.

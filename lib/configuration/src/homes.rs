@@ -14,10 +14,15 @@ pub fn shard_at(group: GroupId, place: u32) -> GroupId {
     GroupId(group.0 + place * STRIDE)
 }
 
+/// The group whose shard has that number, unless a group has it itself.
+pub fn group_of(shard: GroupId) -> GroupId {
+    GroupId(shard.0 % STRIDE)
+}
+
 impl Document {
     /// The group whose triple is home to `shard`. It may have been removed.
     pub fn home_of(&self, shard: GroupId) -> GroupId {
-        if self.triples.contains_key(&shard) { shard } else { GroupId(shard.0 % STRIDE) }
+        if self.triples.contains_key(&shard) { shard } else { group_of(shard) }
     }
 
     /// Which of its home's shards it is, from 0.

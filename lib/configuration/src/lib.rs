@@ -22,7 +22,7 @@ pub use crate::{
     change::{Change, IssuerReport, Refusal},
     document::{Access, Document, Gateway, Grant, Group, Issuer, OidcConfig, Role, TokenGrant},
     history::{History, Key},
-    homes::{MAX_SHARDS_PER_GROUP, shard_at},
+    homes::{MAX_SHARDS_PER_GROUP, group_of, shard_at},
     nodes::{Node, Triple},
 };
 

@@ -35,7 +35,7 @@ pub enum Command {
     },
     /// Add a group of the build that is serving, and wait until it is ready
     Add {
-        /// Its 3 or 5 machines' addresses [default: beside the newest serving group, on other ports]
+        /// Its 3 or 5 machines' addresses, each after `REGION/` if the topology has regions [default: beside the newest serving group, on other ports]
         #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
         at: Vec<String>,
         /// Groups take uploads in proportion to their weights, from 1 to 255
@@ -90,6 +90,9 @@ pub enum Command {
     Rebuild {
         /// Its number
         group: u32,
+        /// Its machines' regions, in the order of their names, if the topology has regions
+        #[arg(long, value_name = "REGION,...", value_delimiter = ',')]
+        regions: Vec<String>,
         #[command(flatten)]
         folder: Folder,
     },
@@ -174,9 +177,9 @@ pub async fn run(command: Command) -> Result<()> {
             }
             Ok(())
         }
-        &Rebuild { group, .. } => {
+        &Rebuild { group, ref regions, .. } => {
             let names = Vec::from_iter(
-                survey.rebuild_group(GroupId(group)).await?.machines.into_iter().map(|it| it.name),
+                survey.rebuild_group(GroupId(group), regions).await?.machines.into_iter().map(|it| it.name),
             );
             say!("Group {group} has these folders in machines/: {}.", names.join(", "));
             say!(

@@ -24,14 +24,18 @@ pub struct Args {
     /// That certificate's key, in PEM
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// The fronts of its own region, from public/fronts.txt. The others get uploads only when these fail [default: all]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    prefer: Vec<String>,
 }
 
-pub async fn run(Args { folder, listen, listen_status, certificate, key }: Args) -> Result<()> {
+pub async fn run(Args { folder, listen, listen_status, certificate, key, prefer }: Args) -> Result<()> {
     let deployment = folder.open()?;
     let config = relay::Config {
         listen,
         listen_status,
         fronts: deployment.fronts()?,
+        preferred_fronts: prefer,
         fronts_ca: deployment.ca_path(),
         trust: deployment.trust()?,
         clock_plan: None,

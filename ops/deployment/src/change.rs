@@ -225,7 +225,10 @@ impl Survey {
         self.configure(|_, config| {
             let have = config.document.shards_per_group();
             ensure!(count >= have, "each group has {have} shards already, and they cannot be joined again");
-            ensure!(config.document.can_be_split(), "a group's number is too high to leave room for further shards");
+            ensure!(
+                config.document.can_be_split(),
+                "a group's number is too high to leave room for further shards"
+            );
             config.align_shards(count);
             Ok(())
         })
@@ -539,6 +542,6 @@ impl Survey {
 
 impl Group {
     fn addresses(&self) -> Vec<String> {
-        self.machines.iter().map(|machine| machine.address.clone()).collect()
+        self.machines.iter().map(crate::regions::place_of).collect()
     }
 }

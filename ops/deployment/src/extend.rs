@@ -86,7 +86,8 @@ impl Editing {
     ) -> Result<Topology> {
         let mut topology = self.topology.clone();
         let moves = Moves::read(&self.deployment)?;
-        for (number, address) in (1..).zip(addresses) {
+        for (number, place) in (1..).zip(addresses) {
+            let (region, ref address) = topology.locate(place)?;
             let here = || topology.machines.iter().filter(|machine| machine.address == *address);
             let after = |node: Node| node.port.saturating_add(node.role.services().len() as u16);
             let usual = topology.machines.iter().find_map(|machine| Some(machine.aggregator?.port));
@@ -94,6 +95,7 @@ impl Editing {
             let mut machine = Machine {
                 name: format!("aggregator-{group}-{number}"),
                 address: address.clone(),
+                region,
                 listen: here().find_map(|machine| machine.listen.clone()),
                 aggregator: Some(AggregatorPort { group, port, core: Core::Segments }),
                 build: Some(build),

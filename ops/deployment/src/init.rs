@@ -456,11 +456,14 @@ impl<'a> Writer<'a, '_> {
         folder: &MachineFolder,
     ) -> Result<relay::Config> {
         let fronts = self.dial(node, Service::Main, |to| to.role == Role::Front);
+        let region = self.topology.region_of(node);
+        let near = fronts.iter().filter(|(to, _)| region.is_some() && self.topology.region_of(to) == region);
         let fronts_ca = PathBuf::from("ca.pem");
         write(&folder.path().join(&fronts_ca), SECRET, self.secrets.authority.certificate_pem())?;
         Ok(relay::Config {
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
+            preferred_fronts: near.map(|(_, address)| address.clone()).collect(),
             fronts: fronts.into_iter().map(|(_, address)| address).collect(),
             fronts_ca,
             token: None,
@@ -566,6 +569,7 @@ pub(crate) fn public_addresses(
     };
     let witnesses = topology.machines.iter().filter(|machine| machine.witness.is_some());
     let witnesses = witnesses.map(|all| Machine {
+        region: None,
         keeper: None,
         ledger: None,
         aggregator: None,

@@ -53,6 +53,7 @@ mod outside_witness;
 mod probes;
 mod process;
 mod rebuild;
+mod regions;
 mod replace;
 mod role_tokens;
 mod segments_key;

@@ -14,8 +14,9 @@ use crate::{Group, Survey, survey::persist};
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Survey {
-    /// Gives the group `id` folders with empty disks, at its logged addresses, unless the topology has it already.
-    pub async fn rebuild_group(&mut self, id: GroupId) -> Result<Group> {
+    /// Gives the group `id` folders with empty disks, at its logged addresses, unless the topology has it already. They are
+    /// in these `regions`, in the order of their names, or else in those of other machines at their addresses.
+    pub async fn rebuild_group(&mut self, id: GroupId, regions: &[String]) -> Result<Group> {
         let mut editing = self.begin_change().await?;
         if let Ok(group) = self.group(id) {
             return Ok(group);
@@ -33,7 +34,8 @@ impl Survey {
                 "{host} still answers, so group {id} is not lost; bring its machines into this folder, as docs/changing.md says"
             );
             let (address, port) = host.rsplit_once(':').with_context(|| format!("{host} has no port"))?;
-            addresses.push(address.trim_matches(['[', ']']).to_owned());
+            let region = regions.get(addresses.len()).map(|region| format!("{region}/")).unwrap_or_default();
+            addresses.push(region + address.trim_matches(['[', ']']));
             ports.push(port.parse()?);
         }
 
@@ -43,10 +45,13 @@ impl Survey {
             topology.machines.iter_mut().filter_map(|it| it.aggregator.as_mut()).filter(|it| it.group == id);
         replicas.zip(ports).for_each(|(replica, port)| replica.port = port);
         topology.check()?;
-        let beside = self
-            .groups()?
-            .into_iter()
-            .find(|group| group.machines.iter().map(|it| &it.address).eq(&addresses));
+        let beside = self.groups()?.into_iter().find(|group| {
+            group
+                .machines
+                .iter()
+                .map(|it| &it.address[..])
+                .eq(addresses.iter().filter_map(|it| it.rsplit('/').next()))
+        });
         editing.grow_to(topology, &binary, beside.map(|group| group.id))?;
         for (number, node) in nodes {
             self.deployment.machine(&node.machine).edit_host(json!({ "id": number }))?;

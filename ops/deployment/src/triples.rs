@@ -165,8 +165,9 @@ impl Survey {
 
     /// One that was drained before it gave a key has no uploads, and can get none.
     fn has_another_shard(&self, group: GroupId) -> bool {
-        let may_have_uploads =
-            |shard| !self.config.drained.contains(&shard) || self.keys_of(self.home_of(shard)).next().is_some();
+        let may_have_uploads = |shard| {
+            !self.config.drained.contains(&shard) || self.keys_of(self.home_of(shard)).next().is_some()
+        };
         self.config.document.shards().any(|shard| self.home_of(shard) != group && may_have_uploads(shard))
     }
 

@@ -106,7 +106,8 @@ impl Groups {
         let mut routes = self.routes.write().expect("no writer panics");
         routes.retain(|id, _| !document.removed.contains(id));
         for &id in document.groups.keys().filter(|id| !document.removed.contains(id)) {
-            let home = document.triples.get(&document.home_of(id)).into_iter().flat_map(|it| it.nodes.values());
+            let home =
+                document.triples.get(&document.home_of(id)).into_iter().flat_map(|it| it.nodes.values());
             routes.insert(id, to_nodes.route(client, id, home.map(|node| address_of(node, dial)).collect()));
         }
     }
@@ -119,9 +120,16 @@ impl ToNodes {
 
     fn route(&mut self, client: &Client, shard: GroupId, members: Vec<String>) -> Arc<Route> {
         let dispatcher = self.all.for_home(&members);
-        let replicas = Replicas::new(client.clone().with_header(GROUP_HEADER, shard.0), dispatcher.addresses());
-        let batcher = self.batchers.entry(members.clone()).or_insert_with(|| Batcher::start(dispatcher).into());
-        Arc::new(Route { batcher: batcher.clone(), replicas, members, inquiries: Semaphore::new(MAX_INQUIRIES) })
+        let replicas =
+            Replicas::new(client.clone().with_header(GROUP_HEADER, shard.0), dispatcher.addresses());
+        let batcher =
+            self.batchers.entry(members.clone()).or_insert_with(|| Batcher::start(dispatcher).into());
+        Arc::new(Route {
+            batcher: batcher.clone(),
+            replicas,
+            members,
+            inquiries: Semaphore::new(MAX_INQUIRIES),
+        })
     }
 }
 

@@ -20,9 +20,12 @@ mod stores;
 mod writing;
 
 pub use config::{NodeConfig, RESERVE_BYTES, SILENCE_MS};
-pub use counter::files::{is_draft, shard_of};
 #[cfg(fuzzing)]
 pub use counter::fuzzing;
+pub use counter::{
+    files::{is_draft, shard_of},
+    ranks::home_nodes,
+};
 pub use keys::Launcher;
 pub use log::Log;
 #[cfg(fuzzing)]

@@ -43,7 +43,8 @@ pub(crate) struct Bundles {
 
 /// One group's bundle that is being filled.
 struct Lane {
-    route: Arc<Route>,
+    /// They take turns, so that no front carries more than its share.
+    routes: Vec<Arc<Route>>,
     waiting: Vec<Waiting>,
     bytes: usize,
     /// How many bundles have left, so that a timer knows whether its own still waits.
@@ -70,8 +71,14 @@ impl Bundles {
         let ((phone, delivery), bytes) = (oneshot::channel(), upload.len() + FRAMING_BYTES);
         let mut lanes = self.lanes();
         let lane = lanes.entry(group).or_insert_with(|| {
-            let route = Arc::new(Route::new(self.fronts.clone(), group));
-            Lane { route, waiting: Vec::new(), bytes: 0, departed: 0, on_the_way: Arc::default() }
+            let routes = self.fronts.homes_of(group).map(|home| Route::new(self.fronts.clone(), home).into());
+            Lane {
+                routes: routes.collect(),
+                waiting: Vec::new(),
+                bytes: 0,
+                departed: 0,
+                on_the_way: Arc::default(),
+            }
         });
         if lane.waiting.len() == MAX_BUNDLE_UPLOADS || lane.bytes + bytes > MAX_BUNDLE_BYTES {
             self.depart(lane);
@@ -98,7 +105,10 @@ impl Bundles {
 
     fn depart(&self, lane: &mut Lane) {
         let room = Vec::with_capacity(lane.waiting.len());
-        let (mut waiting, route) = (std::mem::replace(&mut lane.waiting, room), lane.route.clone());
+        let (mut waiting, route) = (
+            std::mem::replace(&mut lane.waiting, room),
+            lane.routes[lane.departed as usize % lane.routes.len()].clone(),
+        );
         (lane.bytes, lane.departed) = (0, lane.departed + 1);
         let (backlog, on_the_way) = (self.backlog.clone(), lane.on_the_way.clone());
         self.home.spawn(async move {

@@ -20,6 +20,9 @@ pub struct Config {
     pub listen_status: String,
     /// The fronts, as `host:port`.
     pub fronts: Vec<String>,
+    /// Those of them that are in its own region. The others get uploads only when these fail. With none, all are alike.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub preferred_fronts: Vec<String>,
     /// A PEM file of the certificate authorities that may vouch for them.
     pub fronts_ca: PathBuf,
     /// What the log is checked against, as on phones.

@@ -14,7 +14,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use http::{StatusCode, uri::PathAndQuery};
-use protocol::service::RELAY_CHECKPOINT_PATH;
+use protocol::{GroupId, service::RELAY_CHECKPOINT_PATH};
 use serving::Budget;
 use tokio::{
     sync::Notify,
@@ -60,7 +60,9 @@ pub(crate) struct Patience {
 }
 
 pub(crate) struct Fronts {
+    /// The preferred ones come first.
     fronts: Vec<Front>,
+    preferred: usize,
     tls: TlsConnector,
     turn: AtomicUsize,
     /// Told of each new link, and of each request that has left one.
@@ -83,7 +85,9 @@ struct Front {
 
 impl Fronts {
     /// Keeps links open for good, on the calling runtime.
-    pub fn start(addresses: Vec<String>, tls: &TlsConnector) -> Arc<Self> {
+    pub fn start(mut addresses: Vec<String>, preferred: &[String], tls: &TlsConnector) -> Arc<Self> {
+        let is_preferred = |address: &String| preferred.is_empty() || preferred.contains(address);
+        addresses.sort_by_key(|address| !is_preferred(address));
         let front = |address| Front {
             address,
             links: RwLock::default(),
@@ -92,6 +96,7 @@ impl Fronts {
             failure: Mutex::default(),
         };
         let fronts = Arc::new(Self {
+            preferred: addresses.partition_point(is_preferred),
             fronts: addresses.into_iter().map(front).collect(),
             tls: tls.clone(),
             turn: 0.into(),
@@ -107,6 +112,11 @@ impl Fronts {
 
     pub fn count(&self) -> usize {
         self.fronts.len()
+    }
+
+    /// The fronts that take turns to carry the bundles of `group` while they work.
+    pub fn homes_of(&self, group: GroupId) -> impl Iterator<Item = usize> {
+        (0..self.preferred).map(move |turn| (group.0 as usize + turn) % self.preferred)
     }
 
     /// How many links are open to each front.
@@ -235,11 +245,15 @@ impl Fronts {
         Err(no_answer())
     }
 
-    /// A front that has said that it is cut off from the groups gets no turn, unless all have.
+    /// A front that has said that it is cut off from the groups gets no turn, unless all have. Nor does a far one, while a
+    /// preferred one is in touch.
     fn next_turn(&self) -> usize {
         let turn = self.turn.fetch_add(1, Relaxed);
-        let mut in_touch = (0..self.count()).filter(|at| !self.fronts[*at].is_cut_off.load(Relaxed));
-        in_touch.nth(turn % in_touch.clone().count().max(1)).unwrap_or(turn)
+        let among_first = |count: usize| {
+            let mut in_touch = (0..count).filter(|at| !self.fronts[*at].is_cut_off.load(Relaxed));
+            in_touch.nth(turn % in_touch.clone().count().max(1))
+        };
+        among_first(self.preferred).or_else(|| among_first(self.count())).unwrap_or(turn)
     }
 
     pub async fn call(&self, stream: Stream, errand: &Errand) -> Result<Response, Failure> {
@@ -371,4 +385,35 @@ fn overloaded() -> Problem {
 
 pub(crate) fn no_answer() -> Problem {
     Problem::unavailable("no_answer", "the front gave no receipt; send the same request again")
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
+
+    use super::*;
+
+    /// It never yields, so nothing is dialled.
+    #[tokio::test]
+    async fn uploads_stay_with_the_preferred_fronts_unless_those_are_cut_off() {
+        let tls = ClientConfig::builder_with_provider(default_provider().into());
+        let tls = tls.with_safe_default_protocol_versions().unwrap();
+        let tls = Arc::new(tls.with_root_certificates(RootCertStore::empty()).with_no_client_auth()).into();
+        let all = [1, 2, 3, 4].map(|port| format!("127.0.0.1:{port}"));
+        let ports = |fronts: &Fronts, places: [usize; 4]| {
+            places.map(|at| 1 + all.iter().position(|it| *it == fronts.fronts[at].address).unwrap())
+        };
+        let homes = |fronts: &Fronts| {
+            let homes = Vec::from_iter(fronts.homes_of(GroupId(0)));
+            ports(fronts, [0, 1, 2, 3].map(|turn| homes[turn % homes.len()]))
+        };
+        let turns = |fronts: &Fronts| ports(fronts, [(); 4].map(|()| fronts.next_turn()));
+
+        let alike = Fronts::start(all.to_vec(), &[], &tls);
+        assert_eq!([homes(&alike), turns(&alike)], [[1, 2, 3, 4]; 2]);
+        let regional = Fronts::start(all.to_vec(), &all[2..], &tls);
+        assert_eq!([homes(&regional), turns(&regional)], [[3, 4, 3, 4]; 2]);
+        regional.fronts[..2].iter().for_each(|front| front.is_cut_off.store(true, Relaxed));
+        assert_eq!(turns(&regional), [1, 2, 1, 2]);
+    }
 }

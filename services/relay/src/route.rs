@@ -1,7 +1,7 @@
-//! Choosing the front that carries one group's bundles, and failing over to another.
+//! Carrying some of one group's bundles by way of one **home** front, and failing over to another.
 //!
-//! Every relay gives a group the same **home** front, so the group gets one stream of batches however many fronts there
-//! are. Uploads are idempotent, so a bundle that one front fails or is silent about is hedged: it goes to a second
+//! A group has a route for each front of the relay's region, and they take turns.
+//! Uploads are idempotent, so a bundle that one front fails or is silent about is hedged: it goes to a second
 //! front too. If that one does better, it takes over, until a probe shows that the home front works again.
 
 use std::{
@@ -12,7 +12,7 @@ use std::{
 use futures_util::{StreamExt, stream};
 use http::{StatusCode, uri::PathAndQuery};
 use protocol::{
-    GroupId, decode, encode,
+    decode, encode,
     service::{BUNDLE_PATH, Batch, Outcome},
 };
 use tokio::time::{Instant, sleep_until};
@@ -58,8 +58,8 @@ enum Reply {
 }
 
 impl Route {
-    pub fn new(fronts: Arc<Fronts>, group: GroupId) -> Self {
-        let (home, now) = (group.0 as usize % fronts.count(), Instant::now());
+    pub fn new(fronts: Arc<Fronts>, home: usize) -> Self {
+        let now = Instant::now();
         Self {
             fronts,
             home,

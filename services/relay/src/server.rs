@@ -13,6 +13,13 @@ use crate::{Config, fronts::Fronts, mirror::Mirror, phones::Phones};
 /// Serves until SIGTERM or SIGINT, and then drains.
 pub async fn run(config: Config) -> anyhow::Result<()> {
     ensure!(!config.fronts.is_empty(), "the relay knows of no front; they are listed in public/fronts.txt");
+    for front in &config.preferred_fronts {
+        ensure!(
+            config.fronts.contains(front),
+            "{front} cannot be preferred: the fronts are {}",
+            config.fronts.join(", ")
+        );
+    }
     config.trust.ledger.check()?;
     let certificates = Certificates::watch(&config.certificates)?;
     let tls = Tls::new(&certificates, Callers::Phones)?;
@@ -21,7 +28,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let (status_listener, identity) = (listen(&config.listen_status).await?, config.identity());
 
     // Here and not on the serving threads, where each step of a bundle would wait for a round of handshakes.
-    let fronts = Fronts::start(config.fronts, &to_fronts);
+    let fronts = Fronts::start(config.fronts, &config.preferred_fronts, &to_fronts);
     let simulation = config.clock_plan.map(platform::Clock::follow).transpose()?;
     let mirror = Mirror::follow(fronts.clone(), config.trust.into(), simulation);
     let phones = Arc::new(Phones::new(fronts, mirror));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ohttp_codec::KeyConfig;
 use phone::{Outcome, Phone, Refusal, Step, Storage};
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Call, Connection, Dialer, Pool, Reply};
@@ -13,6 +14,8 @@ pub struct Line<'a> {
     dialer: &'a Dialer,
     address: &'a str,
     timeout: Duration,
+    /// Servers that would do as well, and how long each but the last has to take a connection.
+    failover: (&'a [String], Duration),
     pool: Option<&'a Pool>,
     gateway: Option<KeyConfig>,
     connection: Option<Connection>,
@@ -23,7 +26,16 @@ impl Dialer {
     /// A line to the server at `address`, which is `host:port`. It connects for its first call, and waits `timeout`
     /// for each answer.
     pub fn line<'a>(&'a self, address: &'a str, timeout: Duration) -> Line<'a> {
-        Line { dialer: self, address, timeout, pool: None, gateway: None, connection: None, broken: false }
+        Line {
+            dialer: self,
+            address,
+            timeout,
+            failover: (&[], timeout),
+            pool: None,
+            gateway: None,
+            connection: None,
+            broken: false,
+        }
     }
 }
 
@@ -31,6 +43,11 @@ impl<'a> Line<'a> {
     /// Borrows from `pool`, if there is one, in place of a connection of its own.
     pub fn through(self, pool: Option<&'a Pool>) -> Self {
         Self { pool, ..self }
+    }
+
+    /// Dials the other `servers`, in a random order, whenever one has taken no connection within `patience`.
+    pub fn failing_over(self, servers: &'a [String], patience: Duration) -> Self {
+        Self { failover: (servers, patience), ..self }
     }
 
     /// Encapsulates each bare upload to `gateway`, if there is one, and opens the answer.
@@ -51,8 +68,16 @@ impl<'a> Line<'a> {
     /// Connects now, unless the line is connected, broken or shared.
     pub async fn connect(&mut self) {
         if self.connection.is_none() && !self.broken && self.pool.is_none() {
-            self.connection =
-                timeout(self.timeout, self.dialer.open(self.address)).await.ok().and_then(Result::ok);
+            let (servers, patience) = self.failover;
+            let mut others = Vec::from_iter(servers.iter().filter(|it| *it != self.address));
+            others.shuffle(&mut rand::rng());
+            loop {
+                let wait = if others.is_empty() { self.timeout } else { patience };
+                self.connection =
+                    timeout(wait, self.dialer.open(self.address)).await.ok().and_then(Result::ok);
+                let Some(next) = others.pop().filter(|_| self.connection.is_none()) else { break };
+                self.address = next;
+            }
             self.broken = self.connection.is_none();
         }
     }

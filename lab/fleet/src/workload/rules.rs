@@ -81,6 +81,7 @@ fn check_clients(file: &File) -> Result<()> {
         ("between_sites_ms", file.between_sites_ms),
         ("retry.backoff_ms", retry.backoff_ms),
         ("retry.backoff_max_ms", retry.backoff_max_ms),
+        ("retry.failover_ms", retry.failover_ms),
         ("retry.late_h", retry.late_h),
         ("clock.skew_h", clock.skew_h),
         ("ledger.poll_rate", ledger.poll_rate),
@@ -165,6 +166,7 @@ fn check_publish(publish: &Publish) -> Result<()> {
 }
 
 fn check_fault(fault: &Fault) -> Result<()> {
+    ensure!((1..=4).contains(&fault.site), "`site` must be from 1 to 4");
     ensure!(fault.count > 0, "`count` must be at least 1");
     amounts([
         ("at_s", fault.at_s),

@@ -177,6 +177,8 @@ pub struct Fault {
     pub role: Role,
     #[serde(default)]
     pub group: u8,
+    #[serde(default = "count::<1>")]
+    pub site: u32,
     #[serde(default)]
     pub when: When,
     #[serde(default = "count::<1>")]
@@ -225,6 +227,7 @@ pub enum Role {
     Front,
     Issuer,
     Relay,
+    Site,
     All,
 }
 
@@ -297,6 +300,9 @@ pub struct Retry {
     // `attempts` and the pauses above are all the retries that a workload has. Turn it on to measure what real phones
     // lose. See journal/days-lost.md for what it gains.
     pub at_once: bool,
+    // Phones then dial the next server when one takes no connection in this time, as the SDK does. It is off by default, so
+    // that each attempt is one connection. Turn it on to time the loss of a site. See journal/regions.md.
+    pub failover_ms: f64,
 }
 
 impl Default for Retry {
@@ -310,6 +316,7 @@ impl Default for Retry {
             late: 0.0,
             late_h: 8.0,
             at_once: false,
+            failover_ms: 0.0,
         }
     }
 }

@@ -75,8 +75,9 @@ impl<'a> Findings<'a> {
     fn unknown_group(&self) -> Option<String> {
         let known = self.groups();
         let ledger = self.leader(None)?;
-        let unknown =
-            ledger.weights.keys().chain(&ledger.undrained_groups).find(|group| !known.contains(group))?;
+        let is_known =
+            |shard: &GroupId| known.contains(shard) || known.contains(&configuration::group_of(*shard));
+        let unknown = ledger.weights.keys().chain(&ledger.undrained_groups).find(|it| !is_known(it))?;
         Some(deployment::lacks_group(*unknown))
     }
 

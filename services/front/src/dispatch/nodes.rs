@@ -13,7 +13,10 @@ use protocol::{
 };
 use tokio::time::{sleep, timeout};
 
-use super::{AWAY_FROM_HOME, DISTANT_FROM, Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, Node, OVERTAKEN_BY, PATIENCE};
+use super::{
+    AWAY_FROM_HOME, DISTANT_FROM, Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, Node, OVERTAKEN_BY,
+    PATIENCE,
+};
 
 /// More would multiply the work just when all are slow. The rest have their turn once these are back.
 const MAX_PROBED_NODES: usize = 3;
@@ -47,7 +50,8 @@ impl Dispatcher {
         let mut nodes = Vec::from_iter(self.nodes.iter().map(|node| &**node).enumerate());
         nodes.sort_by_cached_key(|(place, node)| {
             let further_by = distance(node).unwrap_or_default().saturating_sub(nearest);
-            let late_by = node.timings().late_by(usual, now).max(further_by) + AWAY_FROM_HOME * u32::from(*place >= self.at_home);
+            let late_by = node.timings().late_by(usual, now).max(further_by)
+                + AWAY_FROM_HOME * u32::from(*place >= self.at_home);
             (
                 !node.says_it_can_commit(),
                 node.is_passed_over(),
@@ -74,8 +78,11 @@ impl Dispatcher {
         let others = self.in_order(now).into_iter().filter(|node| node.address != first.address);
         let second = others.min_by_key(|node| (!node.says_it_can_commit(), Reverse(node.time.load(Relaxed))));
         // There is no hurry if nobody's answer is held up.
-        let patience =
-            if unknown.len() == outcomes.len() { PATIENCE } else { self.usual(now) + NODE_SILENCE + self.margin(now) };
+        let patience = if unknown.len() == outcomes.len() {
+            PATIENCE
+        } else {
+            self.usual(now) + NODE_SILENCE + self.margin(now)
+        };
         if let Some(second) = second
             && let Ok(Some(answers)) = timeout(patience, second.call(encode(&unknown).into())).await
         {

@@ -72,8 +72,7 @@ impl Mates {
 
 async fn ask(node: &Node, other: NodeId, timeout: Duration) -> Option<Work> {
     let address = node.host_of(other)?;
-    let answer =
-        node.client.call(Method::GET, &address, WORK_PATH, Bytes::new(), timeout).await;
+    let answer = node.client.call(Method::GET, &address, WORK_PATH, Bytes::new(), timeout).await;
     let answer = answer.ok()?.ok().ok()?;
     let read = answer.headers.get(READ_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
     Some(Work { read: read.unwrap_or(u64::MAX), ids: decode(&answer.body).ok()? })
@@ -116,7 +115,10 @@ mod tests {
         let call = |(second, (read, answer)): (u64, (u64, Option<(u64, bool)>))| {
             let now = start + Duration::from_secs(second);
             mate.ask(now, read, PATIENCE);
-            mate.hear(now, answer.map(|(read, has)| Work { read, ids: has.then_some(TASK).into_iter().collect() }));
+            mate.hear(
+                now,
+                answer.map(|(read, has)| Work { read, ids: has.then_some(TASK).into_iter().collect() }),
+            );
             mate.is_at_work(TASK, 5, PATIENCE)
         };
         (0..).zip(calls).map(call).collect()
@@ -147,6 +149,9 @@ mod tests {
             mate.hear(now + timeout, None);
             timeout
         };
-        assert_eq!([0, 11, 12, 60].map(&mut timeout_at), [PATIENCE, SHORTEST_TIMEOUT, SHORTEST_TIMEOUT, PATIENCE]);
+        assert_eq!(
+            [0, 11, 12, 60].map(&mut timeout_at),
+            [PATIENCE, SHORTEST_TIMEOUT, SHORTEST_TIMEOUT, PATIENCE]
+        );
     }
 }

@@ -138,7 +138,10 @@ impl Sources for Errands<'_> {
     /// That lasts for a silence, however often it answers. Then the first in order has another chance.
     fn prefer(&self, group: GroupId, address: &str) {
         let mut preferred = lock(&self.stores.node.counter.preferred);
-        if preferred.get(&group).is_none_or(|it| it.0 != address || it.1.elapsed() >= self.stores.node.silence()) {
+        if preferred
+            .get(&group)
+            .is_none_or(|it| it.0 != address || it.1.elapsed() >= self.stores.node.silence())
+        {
             preferred.insert(group, (address.to_owned(), Instant::now()));
         }
     }

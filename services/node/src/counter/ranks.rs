@@ -8,8 +8,10 @@ use super::agenda::{Check, Task};
 
 /// Each triple's nodes that are not lost, beginning with the home of `shard`, and then its stand-in. Other drained triples come last.
 pub(super) fn triples_for(configuration: &Configuration, shard: GroupId) -> Vec<Vec<NodeId>> {
-    let (mut triples, home) =
-        (Vec::from_iter(configuration.document.triples.keys().copied()), configuration.document.home_of(shard));
+    let (mut triples, home) = (
+        Vec::from_iter(configuration.document.triples.keys().copied()),
+        configuration.document.home_of(shard),
+    );
     triples.sort_by_cached_key(|triple| {
         (*triple != home, configuration.drained.contains(triple), Hash::of(&encode(&(home, triple))))
     });
@@ -39,7 +41,8 @@ pub fn home_nodes(configuration: &Configuration, shard: GroupId) -> Vec<NodeId> 
 
 /// The nodes that take up `task`, in order: its shard's home, and then the one triple that stands in for that.
 pub(super) fn nodes_for(configuration: &Configuration, task: &Task) -> Vec<NodeId> {
-    let at_random = |subject: Vec<u8>| u32::from_be_bytes(*Hash::of(&subject).0.first_chunk().expect("it has 32"));
+    let at_random =
+        |subject: Vec<u8>| u32::from_be_bytes(*Hash::of(&subject).0.first_chunk().expect("it has 32"));
     let (shard, turn) = match task {
         Task::Close(shard, _) => (*shard, 0),
         // A home's shards all count at once, so each has another order.

@@ -1,0 +1,44 @@
+# Regions, and the round trips of a receipt
+
+**Decision.** A machine may name its region. That is used to refuse a placement that one region's loss would stop, and to keep a relay's uploads in its region. Nothing else knows of regions.
+
+## The problem
+400 million phones are to be served from three regions, 70 ms apart, of which any one may be lost. The core needs nothing new for that, but three things stood in the way.
+- Nothing stopped an operator from putting two of four keepers in one region. With three regions and no fourth site he must, and that region's loss stops every receipt. Our own `three-sites` workload did so.
+- Every relay sent a shard's bundles to the same front. For two regions of three, that is one more round trip.
+- The SDK already dialled another relay when one took no connection. But after a refusal or a timeout it drew again among all, and so retried at the failed one a third of the time.
+
+## Who learns of regions, and how
+| Question | Chosen | Not built |
+|---|---|---|
+| How does a front find its region's nodes? | As before, by [the round trips of its reminders](receipts-from-nodes.md) | Names in the logged configuration. That is a new format, for the same choice |
+| How does a relay find its region's fronts? | `preferred_fronts` in its file | Timing its pings. That needs no setting, but a busy front would look far, and relays would then disagree about a shard's home |
+| How does a phone choose a relay? | At random for each connection, with those that failed it in the last ten minutes last | The nearest, or the last that worked. The first needs a request to every relay. The second lets relays mark a phone for good, by failing it everywhere but at one. Kotlin's client did that until its process ended |
+| May some machines have no region? | No | Counting each as its own. A forgotten line would then pass the check |
+
+The choice of relay depends only on chance and on what relays did, so it says nothing of what the phone counted.
+
+## The round trips
+With sites 70 ms apart the p99 was 480 ms, against an aim of 350. **That aim is still missed.** These are counted from the code.
+
+| Step | Round trips |
+|---|---|
+| Storing a batch, and then committing its end | 2, and they may not overlap |
+| A relay's bundle to another region's front | 1, now only while its own fail |
+| A front's batch to another region's node | 1, while its own is down or late |
+| A call between servers that finds no idle connection | 2 more. A node that was idle meets that on three links in a row |
+| A token, which one simulated phone in sixteen fetches within its check-in | 1 and up to 100 ms; twice that through a standby. Real phones fetch days ahead |
+
+These are single runs of `three-sites` at 70 ms, cut to 40 s at 500 a second, with the busiest node killed for 5 s. The `dev` profile ran on four cores, with the phones, of a machine whose load was 50. All 19,958 check-ins were saved in each.
+
+| Fronts and relays | Median, ms | p99 | p99 without the fetch of tokens | The same, in the 8 s after the kill | The same, in the last 12 s |
+|---|---|---|---|---|---|
+| One | 226 | 499 | 466 | 618 | 266 |
+| One in each region, and a standby issuer | 234 | 607 | 411 | 401 | 289 |
+
+So the tail comes from tokens and from failover. We guess that new connections are most of the failover's part. A call that is dialling could take any connection that falls free first; that has not been tried.
+
+## A region's loss
+`lost-region` ran once, with phases of 15 s at 450 a second, on four cores of an idle machine in the `dev` profile. Of 20,214 check-ins 20,214 were saved, and the judge found no broken promise.
+From the loss on, the longest gap in receipts was 102 ms. The p99 was 568 ms against an aim of 500, and 426 without the fetch of tokens.
+The lost relay refused connections at once. A silent one would cost a third of the phones 3 s more.
