@@ -76,7 +76,11 @@ impl TestCluster {
         plan.write(&clock)?;
         let (mut links, mut failure) = (Links::default(), Ok(()));
         let delay = |link: Link<'_>| {
-            if site(link.from, regions) == site(link.to, regions) { Duration::ZERO } else { between_sites / 2 }
+            if site(link.from, regions) == site(link.to, regions) {
+                Duration::ZERO
+            } else {
+                between_sites / 2
+            }
         };
         let mut dial =
             |link: Link<'_>| match links.proxy(link.to.address(link.service), cut_by(link), delay(link)) {
