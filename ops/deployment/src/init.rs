@@ -316,15 +316,9 @@ impl<'a> Writer<'a, '_> {
             stock_witnesses: self.stock_witnesses(),
             keepers: self.keepers_for_all(node),
             machines: self.peers(node),
-            checkpoint_every_bytes: None,
-            groups: groups.map(|(id, addresses)| ledger::Group { id, weight: None, addresses }).collect(),
+            groups: groups.map(|(id, addresses)| ledger::Group { id, addresses }).collect(),
             trust: self.secrets.trust.clone(),
             first_config: Some(self.first_config()?),
-            tokens: None,
-            gateway: None,
-            gateway_replaces: None,
-            endorsers: None,
-            powers: None,
         })
     }
 
@@ -374,7 +368,6 @@ impl<'a> Writer<'a, '_> {
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
             certificates,
-            behind_relay: false,
             gateway_seeds: self.secrets.gateway.iter().cloned().collect(),
             trust: self.secrets.trust.clone(),
             clock_plan: self.clock_plan()?,
@@ -382,12 +375,6 @@ impl<'a> Writer<'a, '_> {
             groups: groups.map(|(id, addresses)| front::Group { id, addresses }).collect(),
             token: self.secrets.operator.for_role(Party::Front),
             callers: self.secrets.operator.callers_of(Party::Front),
-            schema: None,
-            relay_tokens: None,
-            grants: None,
-            endorsers: None,
-            oidc: None,
-            powers: None,
         })
     }
 
@@ -466,7 +453,6 @@ impl<'a> Writer<'a, '_> {
             preferred_fronts: near.map(|(_, address)| address.clone()).collect(),
             fronts: fronts.into_iter().map(|(_, address)| address).collect(),
             fronts_ca,
-            token: None,
             status_seed: Some(self.secrets.relays[&node.machine].clone()),
             clock_plan: self.clock_plan()?,
             trust: self.secrets.trust.clone(),
@@ -507,12 +493,9 @@ impl<'a> Writer<'a, '_> {
         links.into_iter().map(|(_, address)| address).collect()
     }
 
-    fn peers(&mut self, from: &Node) -> Vec<replica::Machine> {
+    fn peers(&mut self, from: &Node) -> Vec<ledger::Machine> {
         let links = self.dial(from, Service::Peers, |to| to.is_peer_of(from));
-        links
-            .into_iter()
-            .map(|(to, address)| replica::Machine { name: to.machine.clone(), address })
-            .collect()
+        links.into_iter().map(|(to, address)| ledger::Machine { name: to.machine.clone(), address }).collect()
     }
 
     fn groups(&mut self, from: &Node, service: Service) -> BTreeMap<GroupId, Vec<String>> {
