@@ -38,7 +38,8 @@ pub(super) enum Task {
     Check(Check),
 }
 
-/// A shard's first finished slot that is not closed.
+/// A shard's first slot of a day that is not closed, or the next after one that is passed over. It is the same task before and
+/// after that slot is finished.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub(super) struct Count {
     pub shard: GroupId,
@@ -47,6 +48,9 @@ pub(super) struct Count {
     pub keys: Vec<PublicKey>,
     /// The day's latest checkpoint.
     pub previous: Option<RootName>,
+    /// Whether an earlier slot of that day is still open. Other counts keep the ids that earlier releases give them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub passes_over: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -120,7 +124,14 @@ impl Default for Agenda {
 
 impl Agenda {
     /// The agenda of a log that has grown since this one. This one only saves it from looking at what is settled.
-    pub fn next(&self, catalog: &Catalog, segments: &Segments, configuration: &Configuration) -> Self {
+    /// Later slots do not wait for those that are `stuck`, which changes nothing about what is kept.
+    pub fn next(
+        &self,
+        catalog: &Catalog,
+        segments: &Segments,
+        configuration: &Configuration,
+        stuck: &[(PublicKey, Slot)],
+    ) -> Self {
         let finished_below = segments.finished_below();
         let mut next = Self {
             read: catalog.position().size(),
@@ -137,7 +148,7 @@ impl Agenda {
         // Each build counts its own keys, with its own checkpoints. No day needs another's, so none waits for another.
         for ((shard, ..), keys) in shards {
             next.keep_checkpoints_of(catalog, &keys);
-            let task = next.plan_closes(catalog, segments, shard, &keys);
+            let task = next.plan_closes(catalog, segments, shard, &keys, stuck);
             next.tasks.extend(task.into_iter().filter(|_| configuration.document.is_shard(shard)));
         }
         // Digests outlast their key, which is settled by then.
@@ -163,6 +174,11 @@ impl Agenda {
     /// The same for every shard, so no batch is needed for an earlier slot.
     pub fn all_counted_below(&self) -> Slot {
         self.uncounted.values().copied().fold(self.finished_below, Slot::min)
+    }
+
+    /// Whether `task` may log its result. A count begins before that, once the slot before its own is finished.
+    pub fn is_due(&self, task: &Task) -> bool {
+        !matches!(task, Task::Count(count) if count.slot >= self.finished_below)
     }
 
     /// Those that a due count or a ready release is to read.
@@ -192,21 +208,26 @@ impl Agenda {
         }
     }
 
-    /// One build's `keys` of one day are closed a step at a time, so that each count begins where the last ended.
+    /// One build's `keys` of one day are counted a slot at a time, so that each count begins where the last ended.
     fn plan_closes(
         &mut self,
         catalog: &Catalog,
         segments: &Segments,
         shard: GroupId,
         keys: &[&CheckedKey],
+        stuck: &[(PublicKey, Slot)],
     ) -> Vec<Task> {
         let (mut before_offers, mut to_count) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let mut lost = Vec::new();
+        let begins_early =
+            std::cell::LazyCell::new(|| segments.has_leading_uploads(segments.finished_below()));
         for key in keys {
             let offered_from = std::cell::LazyCell::new(|| first_offered(catalog, key));
-            for slot in open_slots(catalog, key).filter(|slot| *slot < self.finished_below) {
+            let is_finished = |slot: Slot| slot < self.finished_below;
+            let may_begin = |slot: &Slot| is_finished(*slot) || *slot == self.finished_below && *begins_early;
+            for slot in open_slots(catalog, key).filter(may_begin) {
                 match slot < *offered_from {
-                    true => before_offers.push((key.public, slot)),
+                    true => before_offers.extend(is_finished(slot).then_some((key.public, slot))),
                     false => to_count.entry(slot).or_default().push(key.public),
                 }
             }
@@ -214,22 +235,30 @@ impl Agenda {
             let is_lost = |slot: &Slot| segments.has_lost(*slot) && *slot >= *offered_from;
             lost.extend(open_slots(catalog, key).filter(is_lost).map(|slot| (key.public, slot)));
         }
-        let first = to_count.pop_first();
-        if let Some((slot, _)) = first {
+        let first = to_count.keys().next().copied();
+        if let Some(slot) = first {
             self.uncounted.insert(shard, slot.min(self.counted_below(shard)));
         }
-        if !before_offers.is_empty() {
-            let empty = Closing::Frozen { mark: NO_CHECKPOINT, uploads: 0 };
-            return vec![Task::Close(shard, closes(before_offers, empty))];
-        }
+        // These name no checkpoint, so a count that has begun goes on beside them.
+        let empty = closes(before_offers, Closing::Frozen { mark: NO_CHECKPOINT, uploads: 0 });
+        let mut tasks = Vec::from_iter((!empty.is_empty()).then_some(Task::Close(shard, empty)));
         if !lost.is_empty() {
-            return vec![Task::Close(shard, closes(lost, Closing::Lost))];
+            return vec![tasks.pop().unwrap_or_else(|| Task::Close(shard, closes(lost, Closing::Lost)))];
         }
-        let Some((slot, open_keys)) = first else { return Vec::new() };
-        let roots = roots_of(catalog, keys, slot.day());
-        let count = Task::Count(Count { shard, slot, keys: open_keys, previous: roots.first().copied() });
-        let check = Some(Check { roots, needs: Needs::OF_A_COUNT }).filter(|check| !check.roots.is_empty());
-        [count].into_iter().chain(check.map(Task::Check)).collect()
+        let Some(first) = first else { return tasks };
+        let roots = roots_of(catalog, keys, first.day());
+        let previous = roots.first().copied();
+        for (slot, keys) in to_count {
+            let is_stuck = keys.iter().any(|key| stuck.contains(&(*key, slot)));
+            tasks.push(Task::Count(Count { shard, slot, keys, previous, passes_over: slot > first }));
+            if !is_stuck {
+                break;
+            }
+        }
+        if first < self.finished_below && !roots.is_empty() {
+            tasks.push(Task::Check(Check { roots, needs: Needs::OF_A_COUNT }));
+        }
+        tasks
     }
 
     fn plan_releases(
@@ -268,9 +297,10 @@ impl Agenda {
     }
 }
 
-/// The checkpoint from which the partial of `key` for `slots` must come: that of its last frozen close among them.
+/// The checkpoint from which the partial of `key` for `slots` must come: that of the frozen close among them that was logged last.
 pub(super) fn root_for(catalog: &Catalog, key: &CheckedKey, slots: Slots) -> Option<RootName> {
-    key.slots.within(slots).iter().filter_map(|slot| root_at(catalog, key, slot)).last()
+    let at = |slot| Some((catalog.closed_at(&key.public, slot), root_at(catalog, key, slot)?));
+    key.slots.within(slots).iter().filter_map(at).max().map(|(_, root)| root)
 }
 
 /// The checkpoint that the close of `slot` names.
@@ -293,8 +323,11 @@ pub(super) fn closes(slots: impl IntoIterator<Item = (PublicKey, Slot)>, closing
 
 /// The checkpoints that `keys` name on `day`, latest first.
 fn roots_of(catalog: &Catalog, keys: &[&CheckedKey], day: Day) -> Vec<RootName> {
-    let at = |slot| keys.iter().find_map(|key| root_at(catalog, key, slot));
-    let mut roots = Vec::from_iter(day.slots().iter().filter_map(at));
+    let at = |slot| {
+        keys.iter().find_map(|key| Some((catalog.closed_at(&key.public, slot), root_at(catalog, key, slot)?)))
+    };
+    let logged = BTreeSet::from_iter(day.slots().iter().filter_map(at));
+    let mut roots = Vec::from_iter(logged.into_iter().map(|(_, root)| root));
     roots.dedup();
     roots.reverse();
     roots
