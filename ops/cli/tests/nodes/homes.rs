@@ -1,12 +1,13 @@
 //! Groups with several shards, and which triple does what.
 
 use anyhow::ensure;
-use deployment::Options;
+use deployment::{Options, Role};
 use protocol::GroupId;
 
 use crate::{
     removing::{LISTS_END, two_groups},
     stage::{Stage, eventually, slot},
+    stalls::save_nonsense,
     triple::{give, live_through, until_status_passes},
 };
 
@@ -45,4 +46,19 @@ async fn a_groups_shards_are_all_counted_and_leave_with_it() {
     let document = stage.cluster.deployment().configuration().await.unwrap().document;
     assert_eq!(Vec::from_iter(document.groups.into_keys()), [0, 10_000, 20_000].map(GroupId));
     assert_eq!(document.removed, [1, 10_001, 20_001].map(GroupId).into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_shards_home_must_have_failed_before_its_slot_is_given_up() {
+    let stage = Stage::shaped(Options::default(), false, two_groups).await;
+    let header = stage.save_some().await[0].header;
+    let log = eventually("the log", async || stage.log().await).await;
+    let shard = log.key(&header.key).unwrap().0.group;
+    save_nonsense(&stage, header).await;
+    stage.all(Role::Aggregator).iter().rfind(|it| it.node().group != Some(shard)).unwrap().kill();
+    stage.go_to(3).await;
+    give(&stage, &format!("group give-up {shard} {}", slot(1).0)).await;
+    stage.save_some().await;
+    stage.go_to(5).await;
+    stage.assert_whole(3).await;
 }

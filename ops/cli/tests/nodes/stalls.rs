@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Does what a faulty host might: it logs a whole segment, whose one section is not what an enclave sealed.
-async fn save_nonsense(stage: &Stage, header: Header) {
+pub async fn save_nonsense(stage: &Stage, header: Header) {
     save_section(stage, header, "nonsense".into()).await;
 }
 
