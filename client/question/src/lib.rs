@@ -19,6 +19,7 @@ mod count;
 pub mod domain_name;
 mod expr;
 mod notes;
+mod ranges;
 mod sample;
 mod sentence;
 mod term;
@@ -37,6 +38,7 @@ pub use crate::{
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
     notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
+    ranges::OPENS_ITS_OWN_TESTS,
     sample::Sample,
     sentence::sentence,
     term::{Operation, Term},
