@@ -170,7 +170,7 @@ async fn over_http_an_excerpt_is_bounded_and_a_store_without_that_route_gives_a_
     for (routes, rest) in [(routes, 2), (earlier, 5)] {
         let listener = transport::listen("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        tokio::spawn(transport::serve_as(listener, callers.identity(operator.plain_text()), routes));
+        tokio::spawn(transport::serve_as(listener, callers.identity(), routes));
         let client = Client::holding(operator.for_role(Party::Aggregator).shown_to(Party::Aggregator));
         let remote = Remote::new(client, NodeId(1), address, Duration::from_secs(60));
         let expected = Excerpt { sections: plainly(&whole[rest + 1..], 5), rest: whole[rest].tip() };

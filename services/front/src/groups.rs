@@ -47,7 +47,7 @@ impl Groups {
     ) -> Arc<Self> {
         // These serve until there is a configuration.
         let mut to_nodes = ToNodes::new(&client, first.iter().flat_map(|it| it.addresses.clone()).collect());
-        let route = |it: Group| (it.id, to_nodes.route(&client, it.id, it.addresses));
+        let route = |it: Group| (it.id, to_nodes.route_for(&client, it.id, it.addresses));
         let routes = RwLock::new(first.into_iter().map(route).collect());
         let groups = Arc::new(Self { routes, to_nodes: to_nodes.into(), settings });
         let follower = groups.clone();
@@ -108,7 +108,10 @@ impl Groups {
         for &id in document.groups.keys().filter(|id| !document.removed.contains(id)) {
             let home =
                 document.triples.get(&document.home_of(id)).into_iter().flat_map(|it| it.nodes.values());
-            routes.insert(id, to_nodes.route(client, id, home.map(|node| address_of(node, dial)).collect()));
+            routes.insert(
+                id,
+                to_nodes.route_for(client, id, home.map(|node| address_of(node, dial)).collect()),
+            );
         }
     }
 }
@@ -118,7 +121,7 @@ impl ToNodes {
         Self { all: Dispatcher::new(client.clone(), nodes).with_reminders(), batchers: BTreeMap::new() }
     }
 
-    fn route(&mut self, client: &Client, shard: GroupId, members: Vec<String>) -> Arc<Route> {
+    fn route_for(&mut self, client: &Client, shard: GroupId, members: Vec<String>) -> Arc<Route> {
         let dispatcher = self.all.for_home(&members);
         let replicas =
             Replicas::new(client.clone().with_header(GROUP_HEADER, shard.0), dispatcher.addresses());

@@ -23,7 +23,7 @@ pub async fn save_section(stage: &Stage, header: Header, sealed: transport::Byte
     let section = Section { header, digests: vec![Digest([0; 16])], sealed };
     let second = Batch::new(segment, Ballot::first(writer), Some(first.tip()), vec![section]).unwrap();
     let (deployment, mut stores) = (stage.cluster.deployment(), Vec::<NodeId>::new());
-    for (id, store) in stage.all(Role::Aggregator).iter().map(|node| store_of(stage, node)) {
+    for (id, store) in nodes(stage).map(|node| store_of(stage, node)) {
         for batch in [&first, &second] {
             store.put_batch(batch.name(), batch.bytes().clone(), Purpose::Write).await.unwrap();
         }

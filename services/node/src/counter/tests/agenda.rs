@@ -1,4 +1,4 @@
-use configuration::{Group, Node, Triple};
+use configuration::{Node, Triple};
 use protocol::{Close, Closing, GroupId};
 use segment::NodeId;
 
@@ -103,8 +103,8 @@ fn a_group_that_the_configuration_does_not_know_yet_keeps_its_batches() {
     world.pass(5);
     world.close(1, hours(0, 5), frozen(7));
     assert_eq!((world.tasks(), world.agenda().all_counted_below()), (vec![], hour(2)));
-    let of_replicas = Group { hosts: vec!["replica".into()], ..Group::default() };
-    world.configuration.document.groups.insert(new, of_replicas);
+    // One that it does not know and has drained was removed.
+    world.configuration.drained.insert(new);
     assert_eq!((world.tasks(), world.agenda().all_counted_below()), (vec![], hour(5)));
 }
 
