@@ -56,6 +56,17 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /api/fleet:
+    get:
+      operationId: getFleet
+      summary: The guesses that plans go by, with the size that the fleet is set to
+      responses:
+        "200":
+          description: As this front knows them
+          content: { application/json: { schema: { $ref: "#/components/schemas/Fleet" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /api/time:
     get:
       operationId: getTime
@@ -948,7 +959,7 @@ components:
       description: The guesses behind a plan. They are no part of the job
       additionalProperties: false
       properties:
-        phones: { $ref: "#/components/schemas/U64", description: That check in each day }
+        phones: { $ref: "#/components/schemas/U64", description: "That check in each day. By default, the deployment's `phones`" }
         warned: { type: number, description: The share of them that saw a warning }
         warnings_each: { type: number, description: The mean on a phone that saw any }
         skew: { type: number, description: A column's nth value is 1/n^skew as common as its first }

@@ -8,6 +8,7 @@
 //! - The ledger's planner calls [`select`], so a job that was logged behind the fronts' backs is not offered.
 //! - Reports call [`hours_missed`], so an offer that was written by hand does not pass for a whole answer.
 
+mod fleet;
 mod missed;
 mod renewal;
 mod size;
@@ -20,6 +21,7 @@ use privacy::{Budget, PrivacyError};
 use protocol::{CheckedJob, CostError, Hash, Job, JobError, ServerCost, Slot, Slots, Trust};
 
 pub use crate::{
+    fleet::{NoRoom, check_room},
     missed::{earliest_start, hours_missed, missed_slots, needs_dating, never_offered_from, was_offered},
     renewal::{
         by_seniority, can_renew, check_with_renewals, coming_terms, is_retired, next_term, renewals_due,

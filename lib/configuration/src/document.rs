@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    num::NonZeroU32,
     path::PathBuf,
     str::FromStr,
 };
@@ -45,6 +46,9 @@ pub struct Document {
     pub imported: BTreeMap<String, Access>,
     /// The columns that jobs may use: the text of `public/schema.toml`.
     pub schema: String,
+    /// How many phones new jobs must have room for, if not the default. See [`Self::phones`]. It needs format 3.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub phones: Option<NonZeroU32>,
 }
 
 /// A shard. It has no machines of its own, so any node takes its uploads.
@@ -188,5 +192,17 @@ impl TokenGrant {
     /// Gives `role` to whoever holds `token`.
     pub fn new(role: Role, token: &str) -> Self {
         Self { role, sha256: Hash::of(token.as_bytes()) }
+    }
+}
+
+impl Document {
+    /// The earliest format that has all its fields which are set.
+    pub fn format(&self) -> u32 {
+        if self.phones.is_some() { 3 } else { crate::PLAIN_FORMAT }
+    }
+
+    /// The fleet's size, in uploads a day.
+    pub fn phones(&self) -> u64 {
+        self.phones.map_or(protocol::FLEET_UPLOADS_PER_DAY, |phones| phones.get().into())
     }
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use protocol::{ConfigEntry, Entry, Hash, Withdrawal, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Document, FORMAT, Swap, Unreadable};
+use crate::{Configuration, Document, FORMAT, PLAIN_FORMAT, Swap, Unreadable};
 
 /// Leaves a version's entry room to name hundreds of parts.
 const PART_BYTES: usize = 48 << 10;
@@ -64,22 +64,22 @@ impl Key {
         json.resize(json.len().next_multiple_of(PADDED_TO), b' ');
         let (start, rest) = json.split_at(json.len().min(PART_BYTES));
         let [schema, rest] = [swap.document.schema.as_bytes(), rest].map(|bytes| {
-            Vec::from_iter(bytes.chunks(PART_BYTES).map(|part| self.encrypt(None, part.into())))
+            Vec::from_iter(bytes.chunks(PART_BYTES).map(|part| self.encrypt(PLAIN_FORMAT, None, part.into())))
         });
         let ids = |parts: &[Entry]| parts.iter().map(Entry::id).collect();
         let sealed =
             Sealed { salt: swap.salt, schema: ids(&schema), start: start.to_vec().into(), rest: ids(&rest) };
-        let version = self.encrypt(Some(swap.previous), encode(&sealed));
+        let version = self.encrypt(swap.document.format(), Some(swap.previous), encode(&sealed));
         let id = version.id();
         let withdrawals = swap.withdrawals.iter().copied().map(Entry::Withdrawal);
         (withdrawals.chain(schema).chain(rest).chain([version]).collect(), id)
     }
 
     /// With a fixed nonce, AES-GCM-SIV (RFC 8452) shows which texts are equal, as we want, and nothing more.
-    fn encrypt(&self, previous: Option<Hash>, mut text: Vec<u8>) -> Entry {
-        let (nonce, header) = (Nonce::assume_unique_for_key([0; NONCE_LEN]), encode(&(FORMAT, previous)));
+    fn encrypt(&self, format: u32, previous: Option<Hash>, mut text: Vec<u8>) -> Entry {
+        let (nonce, header) = (Nonce::assume_unique_for_key([0; NONCE_LEN]), encode(&(format, previous)));
         self.0.seal_in_place_append_tag(nonce, Aad::from(header), &mut text).expect("the text is short");
-        Entry::Config(ConfigEntry { format: FORMAT, previous, ciphertext: text.into() })
+        Entry::Config(ConfigEntry { format, previous, ciphertext: text.into() })
     }
 
     fn decrypt(&self, entry: &ConfigEntry) -> Option<Vec<u8>> {

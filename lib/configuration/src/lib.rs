@@ -28,7 +28,9 @@ pub use crate::{
 };
 
 /// The newest format of the document and of its entries that this program knows.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
+/// That of all which has none of the later fields. It is still written, so that earlier releases can run beside this one.
+const PLAIN_FORMAT: u32 = 2;
 
 /// What the log says of a deployment at one time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,10 +120,15 @@ impl Configuration {
     }
 }
 
-/// Encodes a message about the configuration: the [`FORMAT`], and then JSON.
+/// Encodes a message about the configuration that holds no document: its format, and then JSON.
 pub fn to_wire(message: &impl Serialize) -> Vec<u8> {
+    to_wire_in(PLAIN_FORMAT, message)
+}
+
+/// The same for one that holds a document of that [`format`](Document::format).
+pub fn to_wire_in(format: u32, message: &impl Serialize) -> Vec<u8> {
     let json = serde_json::to_vec(message).expect("strings and numbers always encode");
-    [&FORMAT.to_be_bytes()[..], &json].concat()
+    [&format.to_be_bytes()[..], &json].concat()
 }
 
 /// Decodes what [`to_wire`] made.

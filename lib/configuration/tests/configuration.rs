@@ -193,3 +193,19 @@ fn a_shard_is_served_by_every_node_that_is_not_lost() {
     assert_eq!(document.hosts_of(GroupId(2)), [""; 0]);
     assert_eq!(document.triple_of(5).unwrap().0, GroupId(2));
 }
+
+#[test]
+fn a_version_keeps_the_format_of_earlier_releases_until_the_fleets_size_is_set() {
+    let (key, mut history) = (Key::new(&[1; 32]), History::default());
+    for (phones, format) in [(None, 2), (400_000_000.try_into().ok(), 3), (None, 2)] {
+        let edited = Configuration {
+            document: Document { phones, ..Document::default() },
+            ..Configuration::default()
+        };
+        let (entries, _) = key.seal(&history.current().swap_for(edited.clone(), Hash::default()));
+        assert!(matches!(&entries[..], [Entry::Config(it)] if it.format == format));
+        history.apply(&key, entries[0].id(), &entries[0]);
+        assert_eq!(history.current().document, edited.document);
+        assert_eq!(serde_json::to_string(&edited.document).unwrap().contains("phones"), phones.is_some());
+    }
+}

@@ -65,7 +65,8 @@ impl Ledger {
     /// Returns true once `swap` is witnessed. False, and nothing has changed, if another version came first. After an
     /// error it may have taken effect or not, and a repeat says which. Only the operator may.
     pub async fn swap(&self, swap: &Swap) -> Result<bool, LedgerError> {
-        Ok(from_wire(&self.confirmed(Method::PUT, "/v1/config", to_wire(swap)).await?)?)
+        let body = configuration::to_wire_in(swap.document.format(), swap);
+        Ok(from_wire(&self.confirmed(Method::PUT, "/v1/config", body).await?)?)
     }
 
     /// Reads the configuration, makes `edit` and [swaps](Self::swap) it, again if another version comes first. For an edit

@@ -1,6 +1,6 @@
 //! `tally config`: the parts of the deployment's configuration that have no command of their own.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, num::NonZeroU32, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use configuration::{Access, Configuration, Document};
@@ -42,6 +42,7 @@ pub enum Command {
 struct Settings {
     /// The version that these were read from.
     previous: Hash,
+    phones: Option<NonZeroU32>,
     endorsers: Endorsers,
     fronts: Option<Access>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -67,8 +68,8 @@ pub async fn run(command: Command) -> Result<()> {
 
 impl Settings {
     fn of(config: &Configuration) -> Self {
-        let Document { endorsers, fronts, imported, .. } = config.document.clone();
-        Self { previous: config.version, endorsers, fronts, imported }
+        let Document { phones, endorsers, fronts, imported, .. } = config.document.clone();
+        Self { previous: config.version, phones, endorsers, fronts, imported }
     }
 
     fn check(&self) -> Result<()> {
@@ -92,6 +93,7 @@ impl Settings {
         ensure!(self.fronts.is_some() || keeps_all, "that leaves a front with no settings; write [fronts]");
         (document.endorsers, document.fronts, document.imported) =
             (self.endorsers.clone(), self.fronts.clone(), self.imported.clone());
+        document.phones = self.phones;
         Ok(())
     }
 }

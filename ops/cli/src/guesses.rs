@@ -1,12 +1,13 @@
 //! The options that say what a fleet is like, for plans and trials.
 
+use front::api::Client;
 use query::Fleet;
 
 #[derive(clap::Args)]
 pub struct Guesses {
-    /// Phones that check in each day
-    #[arg(long, default_value_t = Fleet::default().phones)]
-    phones: u64,
+    /// Phones that check in each day [default: the deployment's `phones`; with none, 40000000]
+    #[arg(long)]
+    phones: Option<u64>,
     /// The share of them that saw a warning
     #[arg(long, value_name = "SHARE", default_value_t = Fleet::default().warned)]
     warned: f64,
@@ -18,8 +19,15 @@ pub struct Guesses {
     skew: f64,
 }
 
-impl From<Guesses> for Fleet {
-    fn from(Guesses { phones, warned, warnings_each, skew }: Guesses) -> Self {
-        Self { phones, warned, warnings_each, skew }
+impl Guesses {
+    /// The fleet, with the size that `deployment` is set to unless another is given. An earlier release's has no such setting.
+    pub async fn fleet(self, deployment: Option<&Client>) -> Fleet {
+        let Self { phones, warned, warnings_each, skew } = self;
+        let phones = match (phones, deployment) {
+            (Some(given), _) => given,
+            (None, Some(client)) => client.fleet().await.unwrap_or_default().phones,
+            (None, None) => Fleet::default().phones,
+        };
+        Fleet { phones, warned, warnings_each, skew }
     }
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use cli::{guesses::Guesses, lab};
 use front::api::{Client, JobReport, JobState, JobSummary, Role, looks_like_id};
 use protocol::{Counter, Dimension, Domain, GRACE_SECONDS, Job, ReleaseKind};
-use query::{Fleet, ReleasePlan};
+use query::ReleasePlan;
 use question::{Formula, Measure, Notes, Question};
 use serde::Serialize;
 
@@ -75,7 +75,7 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Plan { files, schema, guesses, json, target } => {
-            plan::run(&files, schema.as_deref(), &guesses.into(), json, &target).await
+            plan::run(&files, schema.as_deref(), guesses, json, &target).await
         }
         Command::Try(_) => lab::hand_over(),
         Command::Create { file, target } => create(&file, &target).await,
@@ -141,7 +141,7 @@ async fn create(path: &Path, target: &Target) -> Result<()> {
     }
     show(&report);
     let job = job.context("the front logged a job that this version of tally refuses; retire it")?;
-    let plan = query::plan(&job, &file.schema, &Fleet::default())?;
+    let plan = query::plan(&job, &file.schema, &client.fleet().await.unwrap_or_default())?;
     plan.releases.iter().filter_map(ReleasePlan::about_room).for_each(|warning| say!("\n{warning}"));
     let start = report.job.slots.start;
     say!("\nLogged. It counts no upload that is made before {} UTC.", date(start.time()));

@@ -84,7 +84,7 @@ enum Command {
     /// Create, list and revoke the API's tokens
     #[command(subcommand)]
     Token(token::Command),
-    /// Show and change the endorsers, the sign-in and the relays' tokens
+    /// Show and change the endorsers, the sign-in and the fleet's size
     #[command(subcommand)]
     Config(config::Command),
     /// Print what an account shows the issuer, until an account service takes over

@@ -111,6 +111,7 @@ pub fn router(
         .route("/api/jobs/{job}/retire", post(jobs::retire));
     let reading = Router::new()
         .route("/api/time", get(time))
+        .route("/api/fleet", get(sql::fleet))
         .route("/api/schema", get(schema::described))
         .route("/api/schema.toml", get(schema::text))
         .route("/api/sql/plan", post(sql::plan))

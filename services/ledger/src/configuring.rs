@@ -33,7 +33,7 @@ const CONFIRM_WAIT: Duration = Duration::from_millis(500);
 type Shared = extract::State<Arc<Node>>;
 
 pub(crate) async fn read(node: Shared) -> Result<Vec<u8>, Problem> {
-    Ok(to_wire(&reading(&node).await?))
+    encoded_reading(&node).await
 }
 
 pub(crate) async fn schemas(node: Shared) -> Result<Vec<u8>, Problem> {
@@ -86,7 +86,7 @@ pub(crate) async fn change(
     if is_retirement {
         until_witnessed(&node).await?;
     }
-    Ok(to_wire(&reading(&node).await?))
+    encoded_reading(&node).await
 }
 
 async fn make(node: &Node, caller: Party, change: &Change) -> Result<(), Problem> {
@@ -166,6 +166,11 @@ async fn doubt(node: &Node) -> Result<Option<String>, Problem> {
         Err(Unavailable::Obstructed(why)) => Ok(Some(why.to_string())),
         outcome => outcome.map(|()| None).map_err(unavailable),
     }
+}
+
+async fn encoded_reading(node: &Node) -> Result<Vec<u8>, Problem> {
+    let reading = reading(node).await?;
+    Ok(configuration::to_wire_in(reading.configuration.document.format(), &reading))
 }
 
 async fn reading(node: &Node) -> Result<Reading, Problem> {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Context as _;
-use configuration::{Configuration, from_wire, to_wire};
+use configuration::{Configuration, from_wire, to_wire_in};
 use platform::DataFolder;
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -44,7 +44,8 @@ async fn refresh(node: &Arc<Node>) -> Result<(), Setback> {
     let (current, node) = (Arc::new(node.ledger.configuration().await?), node.clone());
     node.configuration.send_if_modified(|held| std::mem::replace(held, current.clone()) != current);
     heed_revocations(&node);
-    Ok(spawn_blocking(move || node.folder.store(FILE, &to_wire(&*current))).await??)
+    Ok(spawn_blocking(move || node.folder.store(FILE, &to_wire_in(current.document.format(), &*current)))
+        .await??)
 }
 
 fn heed_revocations(node: &Node) {

@@ -82,7 +82,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (schema, _) = choose_schema(args.schema.as_deref(), &args.target).await?;
+    let (schema, client) = choose_schema(args.schema.as_deref(), &args.target).await?;
     let job = JobFile::with_schema(&args.file, schema.clone())?.compile(next_midnight())?;
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear).with_message("counting");
     spinner.enable_steady_tick(Duration::from_millis(100));
@@ -104,7 +104,7 @@ pub async fn run(args: Args) -> Result<()> {
         None => {
             let threads = available_parallelism().map_or(1, usize::from).min(8);
             let effort = Effort { threads, deadline: Instant::now() + SIMULATION_TIME };
-            simulate(job, args.hours, &schema, &args.guesses.into(), effort)?
+            simulate(job, args.hours, &schema, &args.guesses.fleet(client.as_ref()).await, effort)?
         }
     };
     spinner.finish_and_clear();

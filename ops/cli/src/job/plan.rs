@@ -6,10 +6,11 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
+use cli::guesses::Guesses;
 use front::api::{Client, JobState, JobSummary, NamedSql, Query, move_long_lists_out, why_refused_by_any};
 use platform::Clock;
 use protocol::Job;
-use query::{Fleet, Plan, Together, coverage, rolls};
+use query::{Plan, Together, coverage, rolls};
 use serde::Serialize;
 
 use super::{print, show_question};
@@ -39,11 +40,12 @@ struct Report<'a> {
 pub async fn run(
     paths: &[PathBuf],
     schema: Option<&Path>,
-    fleet: &Fleet,
+    guesses: Guesses,
     json: bool,
     target: &Target,
 ) -> Result<()> {
     let (schema, client) = choose_schema(schema, target).await?;
+    let fleet = &guesses.fleet(client.as_ref()).await;
     let now = match &client {
         Some(client) => client.time().await?.witnessed_time,
         None => Clock::system().now(),

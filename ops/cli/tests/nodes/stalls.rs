@@ -1,7 +1,6 @@
 //! A batch that was saved, and that no enclave can count.
 
 use anyhow::{Context, ensure};
-use deployment::Role;
 use protocol::Header;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use segment::{Ballot, Batch, Digest, NodeId, Open, ProcessId, Purpose, Record, Section, SegmentId};

@@ -92,6 +92,11 @@ impl Client {
         self.get("/api/time").await
     }
 
+    /// The guesses that plans go by unless they are given others. They have the size that the fleet is set to.
+    pub async fn fleet(&self) -> Result<query::Fleet, Error> {
+        self.get("/api/fleet").await
+    }
+
     /// Stores an aggregator binary and logs it.
     pub async fn publish_build(&self, binary: Bytes, commit: &str) -> Result<Published, Error> {
         let build = NewBuild { measurement: self.store(binary).await?, commit: commit.to_owned() };

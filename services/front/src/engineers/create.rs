@@ -42,6 +42,8 @@ static SENDING: Turns = Turns::new(1);
 #[derive(Clone)]
 pub(super) struct Neighbours {
     trust: Arc<Trust>,
+    /// The fleet's size.
+    phones: u64,
     pub now: Slot,
     /// The first slot that a new job would have whole.
     pub earliest: Slot,
@@ -228,6 +230,7 @@ impl Shared {
         let earliest = admission::earliest_start(catalog.position().time());
         Neighbours {
             trust: catalog.trust().clone(),
+            phones: configuration.document.phones(),
             now,
             earliest,
             jobs,
@@ -280,6 +283,7 @@ impl Neighbours {
         let schema = Arc::new(move || Some(schema.clone()));
         Self {
             trust: crate::keyless_trust().into(),
+            phones: protocol::FLEET_UPLOADS_PER_DAY,
             schema,
             now,
             earliest,
@@ -343,7 +347,16 @@ impl Neighbours {
             with_it.add(coverage.job);
             return with_it.admit(job);
         }
-        self.check_room(job)
+        self.check_room(job)?;
+        let refusal =
+            |why| conflict("too_costly", format!("the aggregators have no room for this job: {why}"));
+        self.why_too_large(job).map(refusal).map_or(Ok(()), Err)
+    }
+
+    /// Why a new `job` is too large for this deployment's fleet. A fleet that grows stops no renewal.
+    pub fn why_too_large(&self, job: &Job) -> Option<String> {
+        let is_exempt = self.trust.no_noise_jobs || question::Notes::of(job).renewal_of.is_some();
+        admission::check_room(job, self.phones).err().filter(|_| !is_exempt).map(|why| why.to_string())
     }
 
     /// The part of that which leaves aside its start, and the jobs that it needs.

@@ -6,26 +6,30 @@ use axum::{Extension, Json, body::Body, extract::State};
 use protocol::Job;
 use query::{Fleet, Schema, SqlError};
 use question::Notes;
-use transport::{Problem, StatusCode};
+use transport::{Problem, StatusCode, read_body};
 
 use super::{
-    Shared,
+    BODY_TIMEOUT, MAX_DOCUMENT_BYTES, Shared,
     auth::Caller,
     compute_plan,
     create::{self, Neighbours, check_name, prepare},
-    read_document,
+    parse_document,
 };
 use crate::api::{JobReport, NamedSql, Prospect, Query};
 
 /// Bounds the work of one plan.
 const MAX_JOBS_BEFORE: usize = 100;
 
+pub(super) async fn fleet(State(shared): State<Shared>) -> Json<Fleet> {
+    Json(shared.fleet())
+}
+
 pub(super) async fn plan(
     State(shared): State<Shared>,
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<Prospect>, Problem> {
-    shared.prospect(read_document(body).await?, caller).await.map(Json)
+    shared.prospect(shared.read_query(body).await?, caller).await.map(Json)
 }
 
 pub(super) async fn create(
@@ -33,7 +37,7 @@ pub(super) async fn create(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<JobReport>, Problem> {
-    let job = admitted(shared.prospect(read_document(body).await?, caller.clone()).await?)?;
+    let job = admitted(shared.prospect(shared.read_query(body).await?, caller.clone()).await?)?;
     let _turn = create::ARRIVING.acquire().await;
     create::log(&shared, job, &caller).await
 }
@@ -79,6 +83,20 @@ impl Neighbours {
 }
 
 impl Shared {
+    fn fleet(&self) -> Fleet {
+        Fleet { phones: self.groups.configuration().document.phones(), ..Fleet::default() }
+    }
+
+    /// One that gives no number of phones is about this deployment's.
+    pub(super) async fn read_query(&self, body: Body) -> Result<Query, Problem> {
+        let body = read_body(body, MAX_DOCUMENT_BYTES, BODY_TIMEOUT).await?;
+        let mut query: Query = parse_document(&body)?;
+        if parse_document::<serde_json::Value>(&body)?.pointer("/fleet/phones").is_none() {
+            query.fleet.phones = self.fleet().phones;
+        }
+        Ok(query)
+    }
+
     async fn prospect(&self, mut query: Query, caller: Caller) -> Result<Prospect, Problem> {
         if query.after.len() > MAX_JOBS_BEFORE {
             return Err(Problem::bad_request(
@@ -120,6 +138,8 @@ fn prospect(
     let plan =
         query::plan(&job, schema, &query.fleet).map_err(|why| Problem::bad_request("bad_fleet", why))?;
     let mut plan = plan.beside(&as_logged, &others);
+    plan.servers.refusal =
+        plan.servers.refusal.or(neighbours.why_too_large(&as_logged).filter(|_| !is_logged));
     // The plan itself says when phones or aggregators have no room for the job. Only admission looks as far as renewals.
     if let Some(problem) = neighbours.admit(&as_logged).err().filter(|_| !is_logged) {
         let refusal = match &*problem.code {

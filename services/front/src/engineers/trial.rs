@@ -10,15 +10,15 @@ use http::header::CONTENT_TYPE;
 use tokio::{io::AsyncWriteExt, process::Command, sync::Semaphore, time::timeout};
 use transport::{Problem, StatusCode};
 
-use super::{Shared, create::check_name, read_document};
-use crate::api::{Query, TrialRequest};
+use super::{Shared, create::check_name};
+use crate::api::TrialRequest;
 
 /// The child aims to take five seconds. The console gives up after thirty.
 const TIMEOUT: Duration = Duration::from_secs(20);
 static RUNNING: Semaphore = Semaphore::const_new(1);
 
 pub(super) async fn run(State(shared): State<Shared>, body: Body) -> Result<impl IntoResponse, Problem> {
-    let query: Query = read_document(body).await?;
+    let query = shared.read_query(body).await?;
     check_name(&query.name)?;
     let request = TrialRequest { query, schema: shared.schema_text() };
     let busy =
