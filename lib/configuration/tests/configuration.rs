@@ -131,8 +131,7 @@ fn a_newer_format_is_refused_by_name_and_not_passed_over() {
     log.append(Entry::Config(ConfigEntry { format: FORMAT + 1, previous, ciphertext: "later".into() }));
     assert_eq!(log.history.require_readable(), Err(Unreadable::Newer(FORMAT + 1)));
 
-    let mut message = to_wire(&Document::default());
-    message[3] += 1;
+    let message = configuration::to_wire_in(FORMAT + 1, &Document::default());
     assert_eq!(from_wire::<Document>(&message), Err(Unreadable::Newer(FORMAT + 1)));
 }
 
