@@ -46,8 +46,8 @@ pub struct History {
     /// Every version that has taken effect.
     versions: HashSet<Hash>,
     parts: HashMap<Hash, Vec<u8>>,
-    /// The texts of the latest schemas, oldest first.
-    schemas: Vec<Arc<str>>,
+    /// The texts of the latest schemas, oldest first, each with the version that brought it.
+    schemas: Vec<(Hash, Arc<str>)>,
 }
 
 impl Key {
@@ -136,17 +136,18 @@ impl History {
         self.versions.contains(version)
     }
 
-    /// The texts of the schemas that have taken effect, oldest first. The oldest of many are left out.
-    pub fn schemas(&self) -> Vec<&str> {
-        self.schemas.iter().map(|it| &**it).collect()
+    /// The texts of the schemas that have taken effect, oldest first, each with the version that brought it. The oldest of many are
+    /// left out.
+    pub fn schemas(&self) -> Vec<(Hash, &str)> {
+        self.schemas.iter().map(|(version, text)| (*version, &**text)).collect()
     }
 
     fn note_schema(&mut self) {
         let text = &*self.current.document.schema;
-        if !text.is_empty() && self.schemas.last().is_none_or(|last| **last != *text) {
-            self.schemas.push(text.into());
+        if !text.is_empty() && self.schemas.last().is_none_or(|last| *last.1 != *text) {
+            self.schemas.push((self.current.version, text.into()));
         }
-        while self.schemas.iter().map(|it| it.len()).sum::<usize>() > MAX_SCHEMAS_BYTES {
+        while self.schemas.iter().map(|it| it.1.len()).sum::<usize>() > MAX_SCHEMAS_BYTES {
             self.schemas.remove(0);
         }
     }

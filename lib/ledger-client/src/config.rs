@@ -42,9 +42,9 @@ impl Ledger {
         Ok(reading.configuration)
     }
 
-    /// The texts of the schemas that the configuration has had, oldest first.
-    pub async fn schemas(&self) -> Result<Vec<String>, LedgerError> {
-        Ok(from_wire(&self.confirmed(Method::GET, "/v1/config/schemas", Vec::new()).await?)?)
+    /// The texts of the schemas that the configuration has had, oldest first, each with the version that brought it.
+    pub async fn schemas(&self) -> Result<Vec<(protocol::Hash, String)>, LedgerError> {
+        Ok(from_wire(&self.confirmed(Method::GET, "/v1/config/schema-versions", Vec::new()).await?)?)
     }
 
     /// Some replica's copy, with no wait for the keepers. It may be old. Only the operator may ask.

@@ -19,7 +19,7 @@
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
 //! | `GET /v1/chips/{id}` | A [`ChipStanding`] |
 //! | `GET /v1/config` | A [`Reading`] of the configuration |
-//! | `GET /v1/config/schemas` | The texts of the schemas that it has had, oldest first |
+//! | `GET /v1/config/schema-versions` | The texts of the schemas that it has had, oldest first |
 //! | `GET /v1/config/held` | For the operator: this replica's copy of it, which may be old |
 //! | `GET /v1/revocations/{hash}` | With no token: the [ids](transport::Revoked::id) of the revoked tokens, or nothing if that answer has this hash |
 //! | `POST /v1/revocations` | From the operator: the hashes of tokens that this replica is to shut out at once, and log when it can |

@@ -10,7 +10,9 @@ use phone::{
     coverage::{HOURS_COVERED, MAX_DAYS_AGO, MAX_HOURS_COVERED, SCHEMA_SIZE, day_column},
 };
 use privacy::{Budget, Fraction};
-use protocol::{CheckedJob, Counter, Dimension, Domain, Job, Release, ReleaseKind, Row, Slot, Slots};
+use protocol::{
+    CheckedJob, CohortKey, Counter, Dimension, Domain, Job, Release, ReleaseKind, Row, Slot, Slots,
+};
 use question::{CHECK_INS, Expr, Notes, Question, Sample, Value};
 
 use crate::{Interval, Schema, Total, Values, respondents, rolls, sampling::with_relative_noise};
@@ -48,9 +50,11 @@ pub struct Census {
     pub slots: Slots,
     /// The names of each row's totals, after the first.
     counters: Vec<String>,
-    fleet: Vec<Total>,
-    /// `None` if the job has no regions.
-    regions: Option<BTreeMap<Value, Vec<Total>>>,
+    fleet: Option<Vec<Total>>,
+    /// Each that the job lists, with `None` if it was withheld.
+    regions: BTreeMap<Value, Option<Vec<Total>>>,
+    /// The most check-ins that a withheld row has.
+    threshold: Total,
     schema_size: Option<i64>,
 }
 
@@ -175,69 +179,67 @@ pub fn per_thousand(count: Interval, base: Interval) -> Option<Interval> {
 impl Census {
     /// From a `release` of a roll, or of a job that [measures](is_measured_by) coverage. `None` if too few phones answered.
     pub fn of(job: &CheckedJob, release: &Release) -> Option<Self> {
-        let variances = &job.scheduled(release.slots)?.calibration.variances;
+        let calibration = job.scheduled(release.slots)?.calibration;
         let total = |(&value, &variance): (&i64, &u64)| Total {
             value: value as f64,
             variance: variance as f64,
             cap: 1.0,
         };
         let rows = release.rows.iter().filter(|row| row.values.len() == job.columns());
-        let totals = |row: &Row| Vec::from_iter(row.values.iter().zip(variances).map(total));
-        // Honest phones name one opaque cohort between them.
-        let mut rows: BTreeMap<_, _> = match job.is_opaque() {
-            true => {
-                rows.max_by_key(|row| row.values[0]).map(|row| (Some(0), totals(row))).into_iter().collect()
-            }
-            false => rows.map(|row| (row.cohort.number(), totals(row))).collect(),
+        let totals = |row: &Row| Vec::from_iter(row.values.iter().zip(&calibration.variances).map(total));
+        let mut rows: BTreeMap<_, _> = rows.map(|row| (row.cohort, totals(row))).collect();
+        let listed = listed_regions(job);
+        let fleet = match job.is_opaque() {
+            false => Some(rows.remove(&(listed.len() as u64).into())?),
+            true if listed.is_empty() => Some(rows.remove(&rolls::any_domain()?)?),
+            true => None,
         };
-        let labels: Option<Vec<_>> = match job.dimensions.first().map(|it| &it.domain) {
-            Some(Domain::Names(names)) => {
-                Some(names.split_last()?.1.iter().cloned().map(Value::Name).collect())
-            }
-            Some(&Domain::Range { first, count: count @ 1..=MAX_REGIONS }) => {
-                Some((first..=i64::MAX).take(count as usize - 1).map(Value::Integer).collect())
-            }
-            Some(Domain::Opaque) | None => None,
-            Some(_) => return None,
-        };
-        let fleet = rows.remove(&Some(labels.as_ref().map_or(0, |it| it.len() as u64)))?;
-        let region = |(at, label)| Some((label, rows.remove(&Some(at))?));
         Some(Self {
             slots: release.slots,
             counters: job.counters.iter().map(|it| it.name.clone()).collect(),
             fleet,
-            regions: labels.map(|labels| (0..).zip(labels).filter_map(region).collect()),
+            regions: listed.into_iter().map(|(cohort, label)| (label, rows.remove(&cohort))).collect(),
+            threshold: total((&calibration.threshold.try_into().ok()?, calibration.variances.first()?)),
             schema_size: Notes::of(job).schema_size,
         })
     }
 
     /// The share of all `uploads` that answered.
     pub fn share(&self, uploads: u64) -> Option<Interval> {
-        share(self.fleet[0].interval(), uploads as f64)
+        share(self.uploads(None)?.interval(), uploads as f64)
     }
 
-    /// The check-ins that answered.
-    pub fn uploads(&self) -> Total {
-        self.fleet[0]
+    /// The check-ins that answered, in a `region` or in the whole fleet.
+    pub fn uploads(&self, region: Option<&Value>) -> Option<Total> {
+        self.row(region).map(|row| row[0])
     }
 
-    /// Those whose app is shown to have a schema of at least this `size`. `None` if a smaller one was measured.
-    pub fn with_schema(&self, size: i64) -> Option<Total> {
-        let others = self.fleet[self.column(OTHER_SCHEMA).filter(|_| self.schema_size >= Some(size))?];
-        Some(Total::sum([self.fleet[0], others.scaled(-1.0)].into_iter()))
+    /// The most that answered in a `region` that it lists and has withheld.
+    pub fn withheld(&self, region: Option<&Value>) -> Option<Total> {
+        self.regions.get(region?)?.is_none().then_some(self.threshold)
+    }
+
+    /// Those that answered and may have a schema of less than this `size`. `None` if a smaller one was measured.
+    pub fn most_without_schema(&self, region: Option<&Value>, size: i64) -> Option<Total> {
+        self.with_other_schema(region).filter(|_| self.schema_size >= Some(size))
+    }
+
+    /// Those that answered and may have a schema of at least this `size`. `None` unless a smaller one was measured.
+    pub fn most_with_schema(&self, region: Option<&Value>, size: i64) -> Option<Total> {
+        self.with_other_schema(region).filter(|_| self.schema_size.is_some_and(|it| it < size))
     }
 
     /// The share of those that answered whose app has the schema that `job` was made for. `None` if another schema was measured.
     pub fn share_with_schema_of(&self, job: &Job) -> Option<Interval> {
         let is_measured = self.schema_size.is_some() && self.schema_size == Notes::of(job).schema_size;
-        let others = self.fleet[self.column(OTHER_SCHEMA).filter(|_| is_measured)?];
-        let Interval { value, low, high } = share(others.interval(), self.fleet[0].value)?;
+        let others = self.with_other_schema(None).filter(|_| is_measured)?;
+        let Interval { value, low, high } = share(others.interval(), self.uploads(None)?.value)?;
         Some(Interval { value: 1.0 - value, low: 1.0 - high, high: 1.0 - low })
     }
 
     /// The phone-days that the uploads cover, in a `region` or in the whole fleet.
     pub fn phone_days(&self, region: Option<&Value>) -> Option<Total> {
-        let row = region.map_or(Some(&self.fleet), |it| self.regions.as_ref()?.get(it))?;
+        let row = self.row(region)?;
         let hours = row[self.column(HOURS_COVERED)?];
         let hours =
             Total { value: hours.value - row[0].value, variance: hours.variance + row[0].variance, ..hours };
@@ -246,15 +248,15 @@ impl Census {
 
     /// The phone-days of the one day that was `days_ago`, in a `region` or in the whole fleet.
     pub fn of_day(&self, region: Option<&Value>, days_ago: u32, awaits_actions: bool) -> Option<Total> {
-        let column = self.column(&day_column(days_ago, awaits_actions))?;
-        let Some(region) = region else { return Some(self.fleet[column]) };
-        // A region that was withheld had next to no uploads.
-        Some(
-            self.regions
-                .as_ref()?
-                .get(region)
-                .map_or(Total { value: 0.0, ..self.fleet[column] }, |row| row[column]),
-        )
+        Some(self.row(region)?[self.column(&day_column(days_ago, awaits_actions))?])
+    }
+
+    fn with_other_schema(&self, region: Option<&Value>) -> Option<Total> {
+        Some(self.row(region)?[self.column(OTHER_SCHEMA)?])
+    }
+
+    fn row(&self, region: Option<&Value>) -> Option<&[Total]> {
+        region.map_or(Some(&self.fleet), |it| self.regions.get(it))?.as_deref()
     }
 
     fn column(&self, name: &str) -> Option<usize> {
@@ -262,7 +264,8 @@ impl Census {
     }
 }
 
-fn is_sure(count: &Total) -> bool {
+/// Whether a `count` of phone-days is more than noise.
+pub fn is_sure(count: &Total) -> bool {
     count.value > SURE * count.variance.sqrt()
 }
 
@@ -300,6 +303,28 @@ fn counters(schema_size: i64) -> impl Iterator<Item = (Counter, Expr, f64)> {
     [(hours, adds_hours, FOR_HOURS), (Counter { name: OTHER_SCHEMA.into(), cap: 1 }, is_other, FOR_SCHEMA)]
         .into_iter()
         .chain(days.map(day))
+}
+
+/// The values of a `domain` of regions, in order. `None` if they are too many to be measured apart.
+pub(crate) fn values(domain: &Domain) -> Option<Vec<Value>> {
+    match *domain {
+        Domain::Names(ref names) => Some(names.iter().cloned().map(Value::Name).collect()),
+        Domain::Range { first, count: count @ 1..=MAX_REGIONS } => {
+            Some((first..=i64::MAX).take(count as usize).map(Value::Integer).collect())
+        }
+        _ => None,
+    }
+}
+
+/// The regions that a measuring `job` lists, each with its cohort.
+pub fn listed_regions(job: &Job) -> Vec<(CohortKey, Value)> {
+    if job.is_opaque() {
+        return rolls::regions_as_domains(job);
+    }
+    let mut all = job.dimensions.first().and_then(|it| values(&it.domain)).unwrap_or_default();
+    // It stands for all the others.
+    all.pop();
+    (0u64..).map(CohortKey::from).zip(all).collect()
 }
 
 /// The regions that [`job`] measures apart, if it can. The last value stands for all the others.

@@ -76,7 +76,7 @@ pub use estimate::{Interval, Total, Z_95, estimate};
 pub use estimator::{Estimated, Estimator};
 pub use forecast::{Fleet, FleetError};
 pub use held_back::{HeldBack, Turnout};
-pub use history::with_least_schema;
+pub use history::{reads_the_same, with_least_schema};
 pub use hourly::{phones_behind, rests_on_backlog};
 pub use phone::{Column, Schema, SchemaError, Subject, Values};
 pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, ServersCost, plan};

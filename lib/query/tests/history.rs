@@ -39,6 +39,8 @@ fn it_is_the_one_that_last_changed_a_table_or_a_column_which_the_job_reads() {
         ("COUNT(*) FROM warnings", 0),
         ("theme, COUNT(*) FROM warnings GROUP BY 1", 1),
         ("theme, COUNT(*) FROM warnings WHERE region = 'IN' GROUP BY 1", 2),
+        // Apps that lack a region answer in full for the others.
+        ("theme, region, COUNT(*) FROM warnings GROUP BY ALL", 1),
         ("COUNT(*) FROM taps", 3),
         ("COUNTIF(taps_seen > 0) FROM check_ins", 3),
         ("COUNTIF(score > 7) FROM warnings", 4),

@@ -19,20 +19,19 @@ mod tests;
 mod verified_log;
 mod verifying;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use privacy::Fraction;
 use protocol::{CohortKey, Hash, Job, Slot, Slots};
-use query::{Caveat, Interval, coverage::Census};
+use query::{Caveat, Interval};
 use question::{Measure, Notes, Value, domain_name};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::{
     answers::Answers,
     coverage::{Context, Logged},
+    exposure::Measurement,
+    growth::{EarlierSchema, Schemas},
     lacks::Lack,
     report::{label, label_rows},
     sql::why_refused_by_any,
@@ -325,7 +324,10 @@ pub struct LabelledRow {
     /// Whether the phones that did not [answer](ReleaseReport::answered) would add much to it, beside its noise.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub partial: bool,
-    /// Those of its own region, if it has one and they are measured. A fall shows phones that are absent from that region alone.
+    /// The share of its region's check-ins that answered, if something sets that apart from the [fleet's](ReleaseReport::answered).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub answered: Option<Interval>,
+    /// Those of the phones that answered in its own region, if it has one and they are measured.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub phone_days: Option<Interval>,
     /// How many of the report's [`Per`] it is from. `None` if that is not known, or if the job missed some hours.
@@ -360,11 +362,11 @@ pub struct Coverage {
     pub check_ins: u64,
     /// Those of the same hours a day earlier, or as many days earlier as the release is long. It is 0 in a sum of releases.
     pub check_ins_before: u64,
-    /// The time that the uploads of the phones that can answer cover, if that is measured.
+    /// The time that the uploads of the phones that answered cover, if that is measured.
     pub phone_days: Option<Interval>,
     /// What the counts for each 1,000 are of.
     pub denominator: Denominator,
-    /// The share of those phones whose app has the very schema that the job was made for, if that is measured.
+    /// The share of phones whose app has all that the job reads, if that is known.
     pub has_schema: Option<Interval>,
     /// How many of the check-ins are of hours whose share that answered was not measured.
     #[serde(default)]
@@ -376,9 +378,9 @@ pub struct Coverage {
     /// sum it is that of the release where it is most.
     #[serde(default)]
     pub extra_hours: f64,
-    /// Those that have the phone-days of its hours, if all are measured.
+    /// What gives the phone-days of its hours, in order.
     #[serde(skip)]
-    pub censuses: Vec<Arc<Census>>,
+    pub measurements: Vec<Measurement>,
     /// The check-ins of each hour, so that a sum has none twice.
     #[serde(skip)]
     pub hourly: BTreeMap<Slot, u64>,
@@ -388,7 +390,7 @@ pub struct Coverage {
     /// Whether its job gets a day [only after its actions](query::days::awaits_actions).
     #[serde(skip)]
     pub awaits_actions: bool,
-    /// Whether the schema is newer than its job. Apps that have the job's schema then drop the newer values that it covers.
+    /// Whether what its job reads has grown since that was made. Apps that have the job's schema then drop the newer values that it covers.
     #[serde(skip)]
     pub has_grown: bool,
     /// How many check-ins answered its job.

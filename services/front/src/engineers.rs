@@ -2,12 +2,15 @@
 
 pub(crate) mod answers;
 mod auth;
+mod bounds;
 mod clauses;
 pub(crate) mod coverage;
 mod create;
 mod export;
+pub(crate) mod exposure;
 mod free;
 mod gaps;
+pub(crate) mod growth;
 mod health;
 pub(crate) mod held_back;
 mod instalments;
@@ -113,6 +116,7 @@ pub fn router(
         .route("/api/time", get(time))
         .route("/api/schema", get(schema::described))
         .route("/api/schema.toml", get(schema::text))
+        .route("/api/earlier-schemas", get(schema::earlier))
         .route("/api/sql/plan", post(sql::plan))
         .route("/api/metrics", get(metrics::results))
         .route("/api/jobs", get(jobs::list))

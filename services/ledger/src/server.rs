@@ -54,7 +54,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/entries", post(append))
         .route("/v1/blobs/{shelf}", put(put_blob))
         .route("/v1/config", get(configuring::read))
-        .route("/v1/config/schemas", get(configuring::schemas))
+        .route("/v1/config/schema-versions", get(configuring::schemas))
         .route("/v1/config/changes", post(configuring::change));
     let for_groups = Router::new()
         .route("/v1/entries/{group}/{read}", post(append_fenced))

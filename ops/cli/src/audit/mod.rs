@@ -186,7 +186,7 @@ async fn check_release(args: &Args, file: &Path, coverage: &[PathBuf], printer: 
             domain => domain.clone(),
         });
     }
-    let schema = deployment::Deployment::schema_beside(&args.policy())?;
+    let schema = deployment::Deployment::schema_beside(&args.policy())?.map(api::Schemas::from);
     let mut measured = Vec::new();
     for file in coverage {
         let (_, other) = auditor.check_release(&read(file)?).await?;

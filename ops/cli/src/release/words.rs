@@ -41,8 +41,11 @@ pub fn as_table(report: &ReleaseReport) -> String {
         let days = has_days.then(|| {
             row.phone_days.map(|it| output::with_margin(it, |it| format!("{it:.0}"))).unwrap_or_default()
         });
-        let share =
-            report.answered.filter(|_| row.partial).map(|it| format!("{} answered", percent(it.value)));
+        let share = row
+            .answered
+            .or(report.answered)
+            .filter(|_| row.partial)
+            .map(|it| format!("{} answered", percent(it.value)));
         let numbers = selected(report, row).map(count).chain(measures).chain(beyond).chain(rates);
         labels.chain(numbers).chain(days).chain(is_any_partial.then(|| share.unwrap_or_default())).collect()
     };

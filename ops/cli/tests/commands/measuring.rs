@@ -174,9 +174,7 @@ async fn a_front_that_starts_gives_running_jobs_their_rolls_but_none_that_was_re
         }
         let name = format!("respondents-{hours}h");
         let roll = persist(async || stage.api.job(&name).await).await.job;
-        assert!(
-            Class::of(&job, &schema(), 0).unwrap().is_counted_by(&roll) && roll.slots.start == START.plus(24)
-        );
+        assert!(Class::of(&job, &schema(), 0)[0].is_counted_by(&roll) && roll.slots.start == START.plus(24));
         eventually(|| stage.site.run(&format!("job retire {name}")));
     }
     let all = persist(async || stage.api.jobs().await).await;
@@ -193,8 +191,9 @@ async fn a_roll_gives_a_short_release_the_share_and_the_time_of_the_very_phones_
             "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) region, {counts} FROM warnings GROUP BY 1"
         );
         let job = query::compile(name, &sql, &schema(), START).unwrap();
-        let roll = rolls::lacking(&job, START.day(), &schema(), &[]).unwrap();
-        lacks::log(&stage, Job { name: format!("roll-{name}"), ..roll }).await;
+        for (at, roll) in rolls::lacking(&job, START.day(), &schema(), &[]).into_iter().enumerate() {
+            lacks::log(&stage, Job { name: format!("roll-{name}-{at}"), ..roll }).await;
+        }
         last = Some(lacks::log(&stage, job).await);
     }
     // Each has run for twelve hours, and only iPhones name domains.
@@ -207,6 +206,6 @@ async fn a_roll_gives_a_short_release_the_share_and_the_time_of_the_very_phones_
         let report = lacks::read(&stage, &format!("get {name} 3"));
         assert_eq!(lacks::answered(&report), (phones as i64, [phones / 8.0; 2], phones < 8.0), "{name}");
         let phone_days = report.rows[0].divisor.map(|it| it.value);
-        assert_eq!(phone_days, (name == "all").then_some(phones / 2.0), "{report:?}");
+        assert_eq!(phone_days, Some(phones / 2.0), "{report:?}");
     }
 }

@@ -172,7 +172,7 @@ async fn cases(site: &Site) -> Vec<Case> {
     let mut cases = vec![
         get(Ledger, "/v1/follow/0/0", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/config", &[Front, Aggregator, Issuer]),
-        get(Ledger, "/v1/config/schemas", &[Front, Aggregator, Issuer]),
+        get(Ledger, "/v1/config/schema-versions", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/endorsers", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/unstored", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/chips/none", &[Front, Aggregator, Issuer]),

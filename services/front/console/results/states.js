@@ -65,7 +65,7 @@ const partial = ({ value }) => ({
 
 /** The marks that a `row` of `report` has by itself. */
 export const marksOfRow = ({ answered }, row) =>
-  [row.partial && answered && partial(answered), row.beyond_bounds && beyondBounds(row.beyond_bounds)].filter(Boolean);
+  [row.partial && answered && partial(row.answered ?? answered), row.beyond_bounds && beyondBounds(row.beyond_bounds)].filter(Boolean);
 
 /** The mark of a day of events, some of whose instalments are from releases that missed hours. */
 const CUT_SHORT = {

@@ -128,6 +128,14 @@ impl Client {
         String::from_utf8(text.into()).map_err(|error| Error::Garbled(error.to_string()))
     }
 
+    /// Those that the deployment had before, oldest first. A front that is still to be upgraded gives none.
+    pub async fn earlier_schemas(&self) -> Result<Vec<super::EarlierSchema>, Error> {
+        match self.call(Method::GET, "/api/earlier-schemas", Bytes::new()).await {
+            Err(error) if !error.is_transient() => Ok(Vec::new()),
+            answer => parse(&answer?),
+        }
+    }
+
     /// The front's schema if it has all that the reader's `own` has, or else that one. A schema only grows, so a front that
     /// lacks something is behind, or lies.
     pub async fn schema_or(&self, own: Option<&Schema>) -> Result<Schema, Error> {

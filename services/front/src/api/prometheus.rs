@@ -27,7 +27,7 @@ const TAKEN_LABELS: [&str; 11] = [
     "severity",
 ];
 /// Each metric's name and help, in the order of the page.
-const METRICS: [(&str, &str); 29] = [
+const METRICS: [(&str, &str); 30] = [
     ("result", "A number of the job's newest release of that many hours."),
     ("result_low", "The lower end of its 95% interval."),
     ("result_high", "The upper end of its 95% interval."),
@@ -41,6 +41,10 @@ const METRICS: [(&str, &str); 29] = [
     ("result_per_1000_high", "The upper end of its 95% interval."),
     ("result_per_1000_at_least", "Is 1 for each that is only a lower bound."),
     ("result_partial", "Is 1 for each cohort to which the phones that did not answer would add much."),
+    (
+        "result_region_answered_ratio",
+        "The share of a cohort's region that answered, where it differs from the fleet's.",
+    ),
     (
         "result_region_covered_seconds",
         "The time that the uploads of a cohort's region cover. A phone-day is 86,400.",
@@ -144,6 +148,7 @@ impl Samples {
         );
 
         self.add("result_partial", cohort, row.partial.then_some(1.0));
+        self.add("result_region_answered_ratio", cohort, row.answered.map(|it| it.value));
         self.add(
             "result_region_covered_seconds",
             cohort,

@@ -53,7 +53,7 @@ pub struct VerifiedJob {
     /// The job.
     pub job: CheckedJob,
     domains: Vec<Domain>,
-    schema: Option<Schema>,
+    schema: Option<super::Schemas>,
 }
 
 /// A release that an endorsed build produced.
@@ -118,10 +118,13 @@ impl VerifyingClient {
             });
         }
         // Beyond the reader's own copy, the schema is the operator's word, as is the app that ships it.
-        let schema = match Caveat::depends_on_schema(&job) {
-            true => Some(self.client.schema_or(self.own_schema.as_ref()).await?),
+        let mut schema = match Caveat::depends_on_schema(&job) {
+            true => Some(super::Schemas::from(self.client.schema_or(self.own_schema.as_ref()).await?)),
             false => None,
         };
+        if let Some(schema) = schema.as_mut().filter(|it| it.has_history_for(&job)) {
+            schema.earlier = super::EarlierSchema::parse(&self.client.earlier_schemas().await?);
+        }
         Ok(VerifiedJob { job, domains, schema })
     }
 

@@ -5,14 +5,14 @@
 
 use query::{Caveat, Interval, Total, Z_95, coverage};
 
+use super::bounds::{exactly, is_above, smallest};
+
 /// If fewer may have answered, no upper end would say anything, so counts are lower bounds.
 const FEWEST: f64 = 0.1;
 /// The absent are notable if they surely are over this share of those that answered...
 const NOTABLE: f64 = 0.02;
 /// ...and would add over this part of a count's upper margin. Noise alone does that less than once in 20,000.
 const OF_MARGIN: f64 = 1.0 / 3.0;
-/// A bound gives way to a noisier one that is better by so many standard deviations.
-const BETTER: f64 = 3.0;
 
 /// Bounds on how many of some check-ins answered.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -28,10 +28,6 @@ pub struct Answers {
     unknown: u64,
     /// Why the unknown may have skipped the job. If there is no reason, they are taken to have answered.
     doubts: Vec<Caveat>,
-    /// So many are counted in the phone-days that rates divide by.
-    with_days: f64,
-    /// So many are not, and may have answered all the same.
-    beside_days: f64,
     /// Whether no interval allows for the rest.
     is_only_stated: bool,
 }
@@ -57,8 +53,6 @@ impl Answers {
             sum.slack += part.slack;
             sum.unmeasured = sum.unmeasured.saturating_add(part.unmeasured);
             sum.unknown = sum.unknown.saturating_add(part.unknown);
-            sum.with_days += part.with_days;
-            sum.beside_days += part.beside_days;
             sum.is_only_stated |= part.is_only_stated;
             let new = Vec::from_iter(part.doubts.iter().filter(|it| !sum.doubts.contains(it)).cloned());
             sum.doubts.extend(new);
@@ -69,12 +63,7 @@ impl Answers {
     /// The better of each bound, if the `other` is of the same check-ins. The more precise is preferred, since to take whichever
     /// noise has favoured would narrow the interval unduly.
     pub(super) fn narrowed_by(self, other: Self) -> Self {
-        let is_above = |a: Total, b: Total| a.value - b.value > BETTER * (a.variance + b.variance).sqrt();
-        let most = match self.most.variance <= other.most.variance {
-            true if is_above(self.most, other.most) => other.most,
-            false if !is_above(other.most, self.most) => other.most,
-            _ => self.most,
-        };
+        let most = smallest([self.most, other.most]);
         let rank = |it: &Self| (it.unknown, it.unmeasured, it.least.variance);
         let (first, second) = if rank(&self) <= rank(&other) { (self, other) } else { (other, self) };
         let sure = |it: &Self| Total { value: it.least.value - it.slack, ..it.least };
@@ -104,12 +93,6 @@ impl Answers {
         Self { doubts: if self.unknown > 0 { doubts } else { Vec::new() }, ..self }
     }
 
-    /// If so many `check_ins` are counted in the phone-days, and some others answered too if it is `filtered`.
-    pub(super) fn with_days(self, check_ins: f64, is_filtered: bool) -> Self {
-        let others = (self.check_ins as f64 - check_ins).max(0.0);
-        Self { with_days: check_ins, beside_days: if is_filtered { others } else { 0.0 }, ..self }
-    }
-
     /// For a job whose counts are lower bounds anyway. Its share is unknown unless all of its own hours are measured.
     pub(super) fn only_stated(self) -> Self {
         Self { is_only_stated: true, ..self }
@@ -120,7 +103,7 @@ impl Answers {
     pub(super) fn with_own(self, uploads: Total, withheld: Option<f64>) -> Self {
         let own = Self::between(self.check_ins, uploads, withheld.is_none().then_some(uploads));
         let all = self.check_ins as f64;
-        let (count, assumed) = (uploads.interval(), self.least_share() * all);
+        let (count, assumed) = (uploads.interval(), self.least_share(None) * all);
         let may_be_withheld =
             withheld.is_some_and(|it| it > 0.0 && count.low < assumed && assumed <= count.high + it);
         match self.unmeasured {
@@ -149,46 +132,32 @@ impl Answers {
         self.assumed().filter(|_| self.unknown < self.check_ins && self.is_in_use())
     }
 
-    /// The least share that intervals allow for.
-    pub(super) fn least_share(&self) -> f64 {
-        self.assumed().filter(|_| !self.is_only_stated).map_or(1.0, |it| it.low)
+    /// The least share that intervals allow for, in a row whose region has a share of its `own` or has not.
+    pub(super) fn least_share(&self, own: Option<Interval>) -> f64 {
+        own.or(self.assumed()).filter(|_| !self.is_only_stated).map_or(1.0, |it| it.low)
     }
 
-    /// The least share that answered, of the check-ins that are counted in the phone-days.
-    pub(super) fn least_share_of_days(&self) -> f64 {
-        match self.with_days > 0.0 {
-            true => (self.least_share() * self.check_ins as f64 / self.with_days).min(1.0),
-            false => self.least_share(),
-        }
+    /// The least and the most that answered, but for those that are [in doubt](Self::share_in_doubt).
+    pub(super) fn counts(&self) -> [Total; 2] {
+        let more = if self.doubts.is_empty() { self.unknown } else { 0 };
+        [Total { value: self.least.value + more as f64, ..self.least }, self.most]
     }
 
-    /// `phone_days` whose upper end has every phone that may have answered.
-    pub(super) fn with_all_days(&self, phone_days: Interval) -> Interval {
-        Interval { high: phone_days.high * (1.0 + self.beside_days / self.with_days.max(1.0)), ..phone_days }
-    }
-
-    /// Whether the absent would surely add much to a `count` that [reaches] them, beside its own margin.
-    pub(super) fn are_notable_in(&self, count: Interval) -> bool {
-        let most = self.share().map_or(1.0, |it| it.high);
-        let missing = count.value * (1.0 - most) / most;
-        self.is_partial() && missing > OF_MARGIN * (count.high - count.value)
+    /// So many of the least may have skipped the job, in any region alike.
+    pub(super) fn share_in_doubt(&self) -> f64 {
+        (self.slack / self.least.value.max(1.0)).min(1.0)
     }
 
     /// Those that say who answered. While a measurement `is_pending`, another caveat says that it is lacking.
     pub(super) fn caveats(&self, is_pending: bool) -> Vec<Caveat> {
-        let is_low = is_too_few(self.least_share());
+        let is_low = is_too_few(self.least_share(None));
         let mut caveats = if is_low { self.doubts.clone() } else { Vec::new() };
         let is_explained = !caveats.is_empty();
-        caveats.extend((self.is_partial() || is_low && !is_explained).then_some(Caveat::Partial));
+        caveats.extend(
+            (self.share().is_some_and(is_partial) || is_low && !is_explained).then_some(Caveat::Partial),
+        );
         caveats.extend((self.unmeasured > 0 && !is_explained && !is_pending).then_some(Caveat::Unmeasured));
         caveats
-    }
-
-    fn is_partial(&self) -> bool {
-        self.share().is_some_and(|Interval { low, high, .. }| {
-            let [missing, margin] = [high, low.max(FEWEST)].map(|it| (1.0 - it) / it);
-            missing > NOTABLE.max(OF_MARGIN * margin)
-        })
     }
 
     fn assumed(&self) -> Option<Interval> {
@@ -222,6 +191,14 @@ pub(super) fn says_who_answered(caveat: &Caveat) -> bool {
     matches!(caveat, Partial | Unmeasured | OlderSdks | DomainsOff | WipedMeters)
 }
 
-fn exactly(value: f64) -> Total {
-    Total { value, ..Total::default() }
+/// Whether notably many surely did not answer, if this `share` did.
+pub(super) fn is_partial(Interval { low, high, .. }: Interval) -> bool {
+    let [missing, margin] = [high, low.max(FEWEST)].map(|it| (1.0 - it) / it);
+    missing > NOTABLE.max(OF_MARGIN * margin)
+}
+
+/// Whether the absent would surely add much to a `count` that [reaches] them, beside its own margin, if this `share` answered.
+pub(super) fn are_notable_in(count: Interval, share: Interval) -> bool {
+    let missing = count.value * (1.0 - share.high) / share.high;
+    is_partial(share) && missing > OF_MARGIN * (count.high - count.value)
 }

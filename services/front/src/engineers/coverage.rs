@@ -1,20 +1,16 @@
 //! What the log, the schema and the coverage job's releases add to a release. Fronts, readers and auditors all work it out here,
 //! each from releases that it has checked itself.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::BTreeSet;
 
 use protocol::{Catalog, CheckedJob, Closing, Day, Job, Release, ReleaseEntry, Slot, Slots};
-use query::{
-    Caveat, Interval, Schema, Total, backlog, coverage,
-    days::{ByDay, awaits_actions},
-};
+use query::{Caveat, Interval, Total, backlog, coverage, days::awaits_actions};
 use question::{Notes, Value};
 
 use super::{
     answers::Answers,
+    exposure::{self, Measurement, PhoneDays},
+    growth::Schemas,
     measured::{Asked, Part, Reading},
     sources::{Source, Sources},
 };
@@ -45,14 +41,18 @@ pub struct Logged {
     pub(super) awaits_days: bool,
     /// See [`Sources::of_earlier_terms`].
     pub(super) earlier: Vec<Option<Source>>,
+    /// The size of the newest schema that the reader knows of.
+    pub(super) newest_schema: Option<i64>,
 }
 
 impl Logged {
-    /// For the release of `job` over `slots`. `schema` is the newest that the reader knows of.
-    pub fn of(catalog: &Catalog, job: &CheckedJob, slots: Slots, schema: Option<&Schema>) -> Self {
+    /// For the release of `job` over `slots`.
+    pub fn of(catalog: &Catalog, job: &CheckedJob, slots: Slots, schemas: Option<&Schemas>) -> Self {
+        let schema = schemas.map(|it| &it.present);
+        let in_force = schemas.map(|all| (all, all.at(catalog, job, slots)));
         let jobs = catalog.jobs().values().map(|logged| &*logged.job);
         let mut caveats = Vec::from_iter(Caveat::shared_limit(job, slots, jobs));
-        caveats.extend(schema.into_iter().flat_map(|schema| Caveat::outgrown(job, schema)));
+        caveats.extend(in_force.into_iter().flat_map(|(all, it)| all.outgrown(job, it)));
         caveats.extend(schema.and_then(|schema| Caveat::miscompiled(job, schema)));
         caveats.extend(Caveat::domains_off(job, schema));
         let is_unverified =
@@ -73,7 +73,10 @@ impl Logged {
             hours_unverified,
             extra_hours: extra_hours(catalog, slots),
             awaits_actions: awaits_actions(job, schema),
-            has_grown: schema.is_some_and(|it| Some(it.size()) > Notes::of(job).schema_size),
+            has_grown: in_force.is_some_and(|(all, it)| all.has_grown(job, it)),
+            has_schema: in_force
+                .filter(|(all, it)| all.has_only_grown_elsewhere(job, it))
+                .map(|_| coverage::ALL),
             ..Coverage::default()
         };
         let context = Context { hours_missed: missed.len() as u32, caveats, can_answer: None, coverage };
@@ -95,6 +98,7 @@ impl Logged {
                 false => Vec::new(),
             },
             parts,
+            newest_schema: schema.map(|it| it.size()),
         }
     }
 
@@ -109,25 +113,16 @@ impl Logged {
 
     /// Completed from those `releases`. Counts are given by the check-in only if their phone-days will never be known.
     pub fn with(self, releases: &[Release], job: &Job) -> Context {
-        let Self { mut context, asked, parts, awaits_days, earlier } = self;
+        let Self { mut context, asked, parts, awaits_days, earlier, newest_schema } = self;
         let Some(asked) = asked else { return context };
         let skipping = |it: &Option<Source>| {
             let source = it.as_ref()?;
             Some(1.0 - source.census(releases)?.share(source.uploads)?.low)
         };
         let reading = Reading { asked, releases, wiped: earlier.iter().map(skipping).sum() };
-        let (has_days, by_day) = (coverage::matters_to(job), ByDay::of(job).is_some());
-
-        let (mut answers, mut censuses) = (Vec::new(), Some(Vec::new()));
-        for part in &parts {
-            let days = reading.phone_days(part, by_day);
-            let (its, is_filtered) = days.clone().unwrap_or_default();
-            let with_days = its.iter().map(|it| it.uploads().value).sum();
-            answers.push(reading.answers(part).with_days(with_days, is_filtered));
-            censuses = censuses.filter(|_| days.is_some()).map(|all| [all, its].concat());
-        }
-        let coverage = &mut context.coverage;
-        (coverage.answers, coverage.censuses) = (Answers::sum(&answers), censuses.unwrap_or_default());
+        let (has_days, coverage) = (coverage::matters_to(job), &mut context.coverage);
+        coverage.measurements = parts.iter().map(|it| reading.measurement(it)).collect();
+        coverage.answers = Answers::sum(coverage.measurements.iter().map(|it| &it.answers));
 
         // Its counts are lower bounds whoever answered, so it waits for nothing, and states its share once that is known.
         if !coverage::needs_newer_sdk(job) && !Caveat::can_be_whole(job) {
@@ -137,17 +132,20 @@ impl Logged {
 
         let census = |part: &Part| part.census().and_then(|it| Some((it.census(releases)?, it.uploads)));
         context.can_answer = least(parts.iter().map(|it| census(it).and_then(|it| it.0.share(it.1))));
-        coverage.has_schema = least(parts.iter().map(|part| {
-            let counted = Notes::of(job).schema_size.and_then(|size| reading.with_schema(part, size));
-            counted
+        let size = Notes::of(job).schema_size.map(|own| own.max(newest_schema.unwrap_or(own)));
+        let has_schema = |part: &Part| match part.own.check_ins {
+            0 => Some(coverage::ALL),
+            _ => (size.and_then(|size| reading.with_schema(part, size)))
                 .filter(|it| coverage::is_nearly_all(*it))
-                .or_else(|| census(part)?.0.share_with_schema_of(job))
-        }));
+                .or_else(|| census(part)?.0.share_with_schema_of(job)),
+        };
+        coverage.has_schema = coverage.has_schema.or_else(|| least(parts.iter().map(has_schema)));
 
         let is_pending = has_days && awaits_days || parts.iter().any(|it| reading.awaits(it));
         let is_daily = awaits_days || parts.iter().all(|it| it.own.census.is_some());
-        if has_days && is_daily && (is_pending || !coverage.censuses.is_empty()) {
-            coverage.go_by_phone_days();
+        coverage.phone_days = coverage.of_fleet().filter(|_| has_days);
+        if has_days && is_daily && (is_pending || coverage.phone_days_of(None).is_some()) {
+            coverage.denominator = Denominator::PhoneDays;
         }
         context.caveats.extend(is_pending.then_some(Caveat::CoveragePending));
         context
@@ -170,26 +168,30 @@ impl Coverage {
         if let [only] = parts.clone().collect::<Vec<_>>()[..] {
             sum.check_ins_before = only.check_ins_before;
         }
-        if parts.clone().all(|it| !it.censuses.is_empty() || it.check_ins == 0) {
-            let all = parts.clone().flat_map(|it| &it.censuses);
-            let in_order: BTreeMap<_, _> =
-                all.map(|it| ((it.slots.start, Reverse(it.slots.end)), it)).collect();
-            for census in in_order.into_values() {
-                if sum.censuses.last().is_none_or(|last| last.slots.end <= census.slots.start) {
-                    sum.censuses.push(census.clone());
-                }
-            }
+        if parts.clone().all(|it| !it.measurements.is_empty() || it.check_ins == 0) {
+            sum.measurements = Measurement::joined(parts.clone().flat_map(|it| &it.measurements));
         }
         if parts.clone().all(|it| it.denominator == Denominator::PhoneDays) {
-            sum.go_by_phone_days();
+            sum.denominator = Denominator::PhoneDays;
+        }
+        if sum.denominator == Denominator::PhoneDays || parts.clone().any(|it| it.phone_days.is_some()) {
+            sum.phone_days = sum.of_fleet();
         }
         sum
     }
 
-    /// Those of a `region`, or of the whole fleet, if they are measured.
-    pub(super) fn phone_days_of(&self, region: Option<&Value>) -> Option<Interval> {
-        let days = self.censuses.iter().map(|it| it.phone_days(region)).collect::<Option<Vec<_>>>()?;
-        (!days.is_empty()).then(|| Total::sum(days.into_iter()).interval())
+    /// Those of the phones that answered in a `region`, or in the whole fleet, if they are measured.
+    pub(super) fn phone_days_of(&self, region: Option<&Value>) -> Option<PhoneDays> {
+        exposure::phone_days(&self.measurements, region)
+    }
+
+    /// The share of a `region`'s check-ins that answered, if something sets that apart from the fleet's.
+    pub(super) fn answered_in(&self, region: Option<&Value>) -> Option<Interval> {
+        exposure::share_in(&self.measurements, region?, self.answers.share()?)
+    }
+
+    fn of_fleet(&self) -> Option<Interval> {
+        self.phone_days_of(None).map(|it| it.interval)
     }
 
     /// Whether its uploads hold notably [more or less time](backlog) than usual.
@@ -197,19 +199,22 @@ impl Coverage {
         self.extra_hours != 0.0
     }
 
-    fn go_by_phone_days(&mut self) {
-        (self.denominator, self.phone_days) = (Denominator::PhoneDays, self.phone_days_of(None));
+    /// The phone-days of the phones that answered which one instalment of a job by day stands for, if this is the coverage of its
+    /// release.
+    pub(super) fn of_instalment(&self, region: Option<&Value>, days_ago: u32) -> Option<exposure::Days> {
+        let none = (self.check_ins == 0).then(exposure::Days::default);
+        none.or_else(|| Some(self.measurements.first()?.of_day(region, days_ago, self.awaits_actions)))
     }
 
-    /// The phone-days that one instalment of a job by day stands for, if this is the coverage of its release.
-    pub(super) fn of_instalment(&self, region: Option<&Value>, days_ago: u32) -> Option<Total> {
-        self.sent(region, days_ago, self.awaits_actions)
-    }
-
-    /// The same, for a job that `awaits_actions` or does not.
+    /// Those of all the phones that coverage counts, for a job that `awaits_actions` or does not.
     pub(super) fn sent(&self, region: Option<&Value>, days_ago: u32, awaits_actions: bool) -> Option<Total> {
-        let none = (self.check_ins == 0).then(|| Total::sum([].into_iter()));
-        none.or_else(|| self.censuses.first()?.of_day(region, days_ago, awaits_actions))
+        let none = (self.check_ins == 0).then(Total::default);
+        none.or_else(|| {
+            let day = self.measurements.first()?.coverage()?;
+            let of = |region| day.of_day(region, days_ago, awaits_actions);
+            // A region that was withheld had next to no uploads.
+            of(region).or_else(|| day.withheld(region).and(of(None)).map(|it| Total { value: 0.0, ..it }))
+        })
     }
 }
 

@@ -30,8 +30,8 @@ const MAX_JOB_BYTES: usize = 40 << 20;
 const MAX_NAME_BYTES: usize = 100;
 /// Of one name. It bounds the schedule that a name's list of releases holds.
 const MAX_UNFINISHED_JOBS: usize = 4;
-/// A job may need one that measures coverage, and one that counts respondents.
-const MAX_MEASURING: usize = 2;
+/// A job may need one that measures coverage, and two that count respondents.
+const MAX_MEASURING: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Bounds the memory that jobs on their way in can take.
 pub(super) static ARRIVING: Semaphore = Semaphore::const_new(4);

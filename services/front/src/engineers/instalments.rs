@@ -12,7 +12,10 @@ use query::{
 };
 use question::{Expr, Question, Value};
 
-use super::report::Columns;
+use super::{
+    exposure::{Days, PhoneDays},
+    report::Columns,
+};
 use crate::api::{Coverage, LabelledRow, ReleaseReport};
 
 /// Phones whose events are in no release are taken to have had from none to so many times the others' in a day.
@@ -37,7 +40,7 @@ pub(super) struct Completion {
     /// The events in withheld instalments and in dropped days, as a multiple of those in released ones.
     pub withheld: Interval,
     /// All that have come in.
-    pub phone_days: Option<Interval>,
+    pub phone_days: Option<PhoneDays>,
     /// How many of the job's cohorts it has, each day's counted apart.
     pub cohorts: u64,
     /// Whether every instalment of its days is out, and was answered in every hour.
@@ -122,7 +125,8 @@ impl<'a> Instalments<'a> {
 
     /// Those of the whole fleet that have come in.
     pub fn phone_days(&self) -> Option<Interval> {
-        phone_days(self.days.values().flat_map(|day| self.of(*day)), None)
+        let all = self.days.values().flat_map(|day| self.of(*day));
+        answered_days(all, None, |days_ago, _| days_ago == 1).map(|it| it.interval)
     }
 
     pub fn wants(&self, row: &LabelledRow) -> bool {
@@ -149,9 +153,12 @@ impl<'a> Instalments<'a> {
         if is_final {
             withheld.high += (1.0 + withheld.high) * dropped(instalments().map(|it| it.1));
         }
+        let released = rows.iter().map(|(day, row)| (*day, self.days[&row.labels[self.by_day.dimension]]));
+        let released = BTreeSet::from_iter(released.map(|(release, day)| (release.0 - day.0, release)));
+        let has_events = |days_ago, release| released.contains(&(days_ago, release));
         Completion {
             withheld,
-            phone_days: phone_days(instalments(), self.region.and_then(label)),
+            phone_days: answered_days(instalments(), self.region.and_then(label), has_events),
             cohorts: cohorts.len() as u64,
             is_final,
         }
@@ -205,14 +212,41 @@ impl<'a> Instalments<'a> {
     }
 }
 
-/// Those that some `instalments` stand for, if all are known. Phones that were not asked are in neither them nor the counts.
+/// The phone-days that the phones which answered have in some `instalments`, unless too few are known. Most late instalments
+/// have none, so their noise is kept out of all but the upper end, unless a count `has_events` from them. That is asked with
+/// how late each is, and the day of its release.
+fn answered_days<'a>(
+    instalments: impl Iterator<Item = (u32, &'a ReleaseReport)>,
+    region: Option<&Value>,
+    has_events: impl Fn(u32, Day) -> bool,
+) -> Option<PhoneDays> {
+    let (mut counted, mut all) = (Days::default(), Days::default());
+    for (days_ago, release) in instalments.filter(|it| is_answered(it.1) || it.1.was_asked()) {
+        let mut days = release.coverage.of_instalment(region, days_ago)?;
+        let counts = has_events(days_ago, release.slots.start.day()) || coverage::is_sure(&days.bounds.least);
+        if !is_answered(release) {
+            // Any or none of the missed hours' check-ins may have had these days.
+            let Coverage { check_ins, check_ins_missed, .. } = release.coverage;
+            let bounds = &mut days.bounds;
+            bounds.likely *= 1.0 - check_ins_missed as f64 / check_ins as f64;
+            bounds.least.value -= check_ins_missed as f64;
+            if bounds.least.interval().low < 0.0 {
+                bounds.least = Total::default();
+            }
+        }
+        (counted, all) = (counted.plus(if counts { days } else { Days::default() }), all.plus(days));
+    }
+    counted.reaching(all)
+}
+
+/// Those of all the phones that coverage counts, if all are known. Phones that were not asked are in neither them nor the counts.
 fn phone_days<'a>(
     instalments: impl Iterator<Item = (u32, &'a ReleaseReport)>,
     region: Option<&Value>,
 ) -> Option<Interval> {
     let (mut whole, mut partial) = (Vec::new(), Interval::exactly(0.0));
     for (days_ago, release) in instalments {
-        let sent = release.coverage.of_instalment(region, days_ago);
+        let sent = release.coverage.sent(region, days_ago, release.coverage.awaits_actions);
         if is_answered(release) {
             whole.push(sent?);
         } else if release.was_asked() {
@@ -225,8 +259,10 @@ fn phone_days<'a>(
 /// The most phone-days that were too old to send, as a multiple of those that were sent, in a week or more of `releases`. Phones
 /// report the hours of those days all the same. It is 0 unless there surely are some.
 fn dropped<'a>(releases: impl Iterator<Item = &'a ReleaseReport>) -> f64 {
-    let censuses: BTreeMap<_, _> =
-        releases.flat_map(|it| &it.coverage.censuses).map(|it| (it.slots, it)).collect();
+    let censuses: BTreeMap<_, _> = releases
+        .flat_map(|it| &it.coverage.measurements)
+        .filter_map(|it| Some((it.slots, it.coverage()?)))
+        .collect();
     let hours = Total::sum(censuses.values().filter_map(|it| it.phone_days(None)));
     let days =
         censuses.values().flat_map(|it| (1..=MAX_DAYS_AGO).filter_map(|ago| it.of_day(None, ago, false)));
@@ -252,16 +288,32 @@ mod tests {
     use std::sync::{Arc, LazyLock};
 
     use protocol::{CheckedJob, Hash, Release, Row, Slot};
-    use query::{Caveat, Schema, coverage::Census};
+    use query::{Caveat, Schema, coverage::Census, respondents::Demands};
 
     use super::*;
-    use crate::api::{Context, Coverage, Denominator, Format, Selection, Table, label, sum};
+    use crate::api::{
+        Answers, Context, Coverage, Denominator, Format, Measurement, Selection, Table, label, sum,
+    };
 
     /// The first day of one region of 200,000 phones, with the aggregators' noise. One in 50 is warned once. A twentieth are a day
     /// late, and `busier` times as many of those are warned.
     fn first_day(busier: u64, seed: u8, caveats: &[Caveat]) -> ReleaseReport {
         static JOBS: LazyLock<[CheckedJob; 2]> = LazyLock::new(|| selecting("COUNT(*)"));
         first_day_of(&JOBS, busier, seed, caveats)
+    }
+
+    /// For a day of 200,000 check-ins, which that `release` of coverage measures.
+    fn all_answer(census: &CheckedJob, release: &Release) -> Vec<Measurement> {
+        let day = Census::of(census, release).unwrap();
+        vec![Measurement {
+            slots: release.slots,
+            answers: Answers::between(200_000, day.uploads(None).unwrap(), None),
+            demands: Demands::OF_COVERAGE,
+            may_lag: false,
+            day: Some(Arc::new(day)),
+            of_fleet: Vec::new(),
+            of_regions: Vec::new(),
+        }]
     }
 
     /// The job, and the one that measures coverage.
@@ -294,11 +346,10 @@ mod tests {
             let days = [[190_000, 10_000, 0, 0, 0, 0, 0], [190_000, 0, 0, 0, 0, 0, 0]].concat();
             let covered = [vec![200_000, 25 * 200_000, 0], days].concat();
             let measured = release(census, Day(day).slots(), [(0, covered.clone()), (250, covered)]);
-            let censuses = vec![Arc::new(Census::of(census, &measured).unwrap())];
             let coverage = Coverage {
                 check_ins: 200_000,
                 denominator: Denominator::PhoneDays,
-                censuses,
+                measurements: all_answer(census, &measured),
                 awaits_actions: days::awaits_actions(job, None),
                 ..Coverage::default()
             };
@@ -372,7 +423,7 @@ mod tests {
             let coverage = Coverage {
                 check_ins: 200_000,
                 denominator: Denominator::PhoneDays,
-                censuses: vec![Arc::new(Census::of(&census, &measured).unwrap())],
+                measurements: all_answer(&census, &measured),
                 awaits_actions: days::awaits_actions(&job, None),
                 ..Coverage::default()
             };

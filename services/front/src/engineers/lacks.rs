@@ -1,14 +1,17 @@
 //! What a row lacks, and the marks that its numbers get for it. Every row of every release and sum comes through here. No I/O.
 
+use std::collections::BTreeMap;
+
 use query::{Caveat, Interval, coverage};
-use question::Formula;
+use question::{Formula, Value};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    answers::{is_too_few, reaches, says_who_answered},
+    answers::{are_notable_in, is_partial, is_too_few, reaches, says_who_answered},
+    exposure::PhoneDays,
     report::Columns,
 };
-use crate::api::{Denominator, Estimate, LabelledRow, Per, Rate, ReleaseReport};
+use crate::api::{Coverage, Denominator, Estimate, LabelledRow, Per, Rate, ReleaseReport};
 
 /// Something that a row's numbers leave out, or may, and that their intervals do not cover. Its counts are then lower
 /// bounds, and its rates, averages and percentiles are of the rest.
@@ -60,10 +63,27 @@ impl Lack {
 #[derive(Clone, Copy)]
 pub(super) struct Exposure {
     /// Those of its region if it has one, and otherwise of the fleet.
-    pub phone_days: Option<Interval>,
+    pub phone_days: Option<PhoneDays>,
+    /// The share of its region that answered, if that differs from the fleet's.
+    pub answered: Option<Interval>,
     pub has_region: bool,
     /// Whether its events are those of the report's check-ins, so that it can be divided by them.
     pub is_of_check_ins: bool,
+}
+
+/// The phone-days and the share of each region of one report, or of its fleet. Many rows have one region.
+#[derive(Default)]
+pub(super) struct Regions(BTreeMap<Option<Value>, (Option<PhoneDays>, Option<Interval>)>);
+
+impl Regions {
+    pub fn get(
+        &mut self,
+        coverage: &Coverage,
+        region: Option<&Value>,
+    ) -> (Option<PhoneDays>, Option<Interval>) {
+        let work_out = || (coverage.phone_days_of(region), coverage.answered_in(region));
+        *self.0.entry(region.cloned()).or_insert_with(work_out)
+    }
 }
 
 impl ReleaseReport {
@@ -101,14 +121,16 @@ impl ReleaseReport {
         exposure: Exposure,
         own: &[(Lack, bool)],
     ) {
-        let least = self.coverage.answers.least_share();
+        row.answered = exposure.answered;
+        let (least, share) =
+            (self.coverage.answers.least_share(row.answered), row.answered.or(self.answered));
         let own = own
             .iter()
             .copied()
             .chain([(Lack::Events, row.beyond_bounds.is_some()), (Lack::Phones, is_too_few(least))]);
         let own = own.filter_map(|(lack, is_lacking)| is_lacking.then_some(lack));
         row.lacks = self.caveats.iter().filter_map(Lack::of).chain(own).collect();
-        self.divide(row, exposure);
+        self.divide(row, exposure, least);
 
         for (formula, found) in columns.formulas().zip(&mut row.measures) {
             // It is for each 1,000 phones that checked in.
@@ -119,22 +141,25 @@ impl ReleaseReport {
         for at in columns.counts() {
             let count = &mut row.estimates[at];
             count.high = count.high.max(reaches(count.interval(), least).high.ceil() as i64);
-            row.partial |= self.coverage.answers.are_notable_in(count.interval());
+            row.partial |= share.is_some_and(|it| are_notable_in(count.interval(), it));
         }
+        // Nothing else would show that the absent may all be of this region.
+        row.partial |= exposure.has_region && row.phone_days.is_none() && share.is_some_and(is_partial);
         let is_low = row.lacks.iter().any(|it| *it != Lack::Events);
         row.estimates.iter_mut().for_each(|count| count.at_least |= is_low);
     }
 
-    fn divide(&self, row: &mut LabelledRow, Exposure { phone_days, has_region, is_of_check_ins }: Exposure) {
-        let is_settled = !self.caveats.contains(&Caveat::CoveragePending);
-        let check_ins = is_of_check_ins.then(|| Interval::exactly(self.coverage.check_ins as f64));
-        let [phone_days, check_ins] =
-            [phone_days, check_ins].map(|it| it.filter(|it| it.low > 0.0 && is_settled));
-        let (answers, holds_back) = (&self.coverage.answers, self.caveats.contains(&Caveat::MayHoldBack));
+    /// At `least` this share of the row's check-ins answered.
+    fn divide(&self, row: &mut LabelledRow, exposure: Exposure, least: f64) {
+        let Exposure { phone_days, has_region, is_of_check_ins, .. } = exposure;
+        let is_known = |it: &Interval| it.low > 0.0 && !self.caveats.contains(&Caveat::CoveragePending);
+        let check_ins =
+            is_of_check_ins.then(|| Interval::exactly(self.coverage.check_ins as f64)).filter(is_known);
+        let phone_days = phone_days.filter(|it| is_known(&it.interval));
         // These are in neither the counts nor the share, and are in what the counts are divided by.
         let is_low = row.lacks.contains(&Lack::Cohorts)
             || row.lacks.contains(&Lack::Values)
-            || holds_back
+            || self.caveats.contains(&Caveat::MayHoldBack)
             || self.caveats.contains(&Caveat::DomainsOff);
         let rates = |divisor: Option<Interval>, least: f64| {
             let rate = |count: Estimate| {
@@ -143,16 +168,16 @@ impl ReleaseReport {
             };
             Vec::from_iter(self.counts().filter_map(|at| rate(row.estimates[at])))
         };
-        let by_days = (
-            phone_days,
-            rates(phone_days.map(|it| answers.with_all_days(it)), answers.least_share_of_days()),
-        );
-        let by_check_ins = (check_ins, rates(check_ins, answers.least_share()));
+        let with_lagging =
+            phone_days.map(|it| Interval { high: it.interval.high + it.lagging, ..it.interval });
+        let is_only_most = phone_days.is_some_and(|it| it.is_only_most);
+        let by_days = (phone_days.map(|it| it.interval), rates(with_lagging, f64::from(!is_only_most)));
+        let by_check_ins = (check_ins, rates(check_ins, least));
+        row.phone_days = by_days.0.filter(|_| has_region && !is_only_most);
         (row.base, row.per_1000) = match self.coverage.denominator {
             Denominator::CheckIns if is_of_check_ins => by_check_ins.clone(),
             _ => by_days.clone(),
         };
         (row.divisor, row.rates) = if self.per == Per::CheckIns { by_check_ins } else { by_days };
-        row.phone_days = phone_days.filter(|_| has_region);
     }
 }

@@ -16,7 +16,9 @@ use question::Notes;
 
 use super::{
     answers::Answers,
+    bounds::minus,
     coverage::uploads_in,
+    exposure::Measurement,
     sources::{Source, Sources, is_ample},
 };
 
@@ -47,8 +49,11 @@ pub(super) struct Period {
 /// The hours of a release that are in one day.
 pub(super) struct Part {
     pub own: Period,
-    /// The last whole day before their end, if they are not that day. Hours that have no measurement take its share.
+    /// The last whole day before their end, if they are not that day. Hours that have no measurement take its share, and that of
+    /// their own day once it is out.
     pub last_day: Option<Period>,
+    /// Those of the job's own roll by region, if it groups by that.
+    pub regions: Sources,
     /// Whether coverage is about to measure these very hours.
     pub awaits_census: bool,
 }
@@ -93,6 +98,11 @@ impl Asked {
     pub fn is_met_by(self, job: &Job) -> bool {
         Demands::of_roll(job) == Some(Demands { newer_sdk: true, ..self.demands })
     }
+
+    /// Whether a measuring `job` counts in `slots` the phones that answer with wiped meters. Those skip a long one for good.
+    pub fn has_wiped_phones_in(self, job: &Job, slots: Slots) -> bool {
+        long_since(job.slots.start, slots).is_none_or(|it| self.start <= it)
+    }
 }
 
 impl Part {
@@ -104,27 +114,31 @@ impl Part {
             census,
             rolls: Sources::of_rolls(catalog, slots, asked),
         };
-        // Later days change nothing.
-        let census = coverage.latest(slots.end);
+        let (mut own, regions) = (period(slots, None), Sources::of_regions(catalog, slots, asked));
+        let is_measured = own.rolls.check_ins() == own.check_ins;
+        // Later days change nothing, and nor does the rest of this one if these hours are measured.
+        let census = coverage.latest(if is_measured { slots.end } else { slots.start.day().slots().end });
         let yesterday = Day(slots.start.day().0.saturating_sub(1)).slots();
         let last_day = census.as_ref().map_or(yesterday, |it| it.entry.slots);
         if last_day == slots {
-            return Self { own: period(slots, census), last_day: None, awaits_census: false };
+            own.census = census;
+            return Self { own, last_day: None, regions, awaits_census: false };
         }
-        let (own, mut last_day) = (period(slots, None), period(last_day, census));
-        if own.rolls.check_ins() == own.check_ins {
+        let mut last_day = period(last_day, census);
+        if is_measured {
             last_day.rolls = Sources::default();
         }
-        Self { own, last_day: Some(last_day), awaits_census: coverage.coming.get(&slots) == Some(&true) }
+        let awaits_census = coverage.coming.get(&slots) == Some(&true);
+        Self { own, last_day: Some(last_day), regions, awaits_census }
     }
 
     /// The releases that it is worked out from.
     pub fn sources(&self) -> impl Iterator<Item = &Source> {
         let periods = [&self.own].into_iter().chain(&self.last_day);
-        periods.flat_map(|it| it.census.iter().chain(&it.rolls.charged))
+        periods.flat_map(|it| it.census.iter().chain(&it.rolls.charged)).chain(&self.regions.charged)
     }
 
-    /// The last release of coverage that ends by the end of these hours.
+    /// The release of coverage that these hours go by.
     pub fn census(&self) -> Option<&Source> {
         self.last_day.as_ref().unwrap_or(&self.own).census.as_ref()
     }
@@ -135,10 +149,11 @@ impl Reading<'_> {
     pub fn awaits(&self, part: &Part) -> bool {
         let Period { census, rolls, .. } = &part.own;
         let is_lacking = |it: &Source| it.among(self.releases).is_none() && !it.may_be_lost;
-        part.awaits_census || !rolls.coming.is_empty() || census.iter().chain(&rolls.charged).any(is_lacking)
+        let awaits = |it: &Sources| !it.coming.is_empty() || it.charged.iter().any(is_lacking);
+        part.awaits_census || awaits(rolls) || awaits(&part.regions) || census.iter().any(is_lacking)
     }
 
-    pub fn answers(&self, part: &Part) -> Answers {
+    fn answers(&self, part: &Part) -> Answers {
         let since = self.asked.since(part.own.slots);
         let unknown = |rest| Answers::unknown(rest, None);
         let answers = self.of_period(&part.own, since, |rest| match &part.last_day {
@@ -159,38 +174,36 @@ impl Reading<'_> {
         answers.doubting(doubts)
     }
 
-    /// The releases that have the phone-days of all of `part`, and whether they leave out older schemas. They are of coverage, or of
-    /// a roll of the job's own phones. Only coverage serves a job that counts `by_day`.
-    pub fn phone_days(&self, part: &Part, by_day: bool) -> Option<(Vec<Arc<Census>>, bool)> {
-        let Period { check_ins, census, rolls, .. } = &part.own;
-        let read = |sources: &[Source]| {
-            let each =
-                sources.iter().map(|it| it.census(self.releases).filter(|it| it.phone_days(None).is_some()));
-            each.map(|it| it.map(Arc::new)).collect::<Option<Vec<_>>>().filter(|it| !it.is_empty())
+    /// What gives the phone-days of `part`.
+    pub fn measurement(&self, part: &Part) -> Measurement {
+        let (Asked { demands, follows_older, .. }, slots) = (self.asked, part.own.slots);
+        let read = |source: &Source| Some((source.uploads, Arc::new(source.census(self.releases)?)));
+        let own = |all: &Sources| {
+            all.charged.iter().filter(|it| self.asked.is_met_by(&it.job)).filter_map(read).collect()
         };
-        let is_own = |it: &Source| {
-            self.asked.is_met_by(&it.job) && (coverage::is_by_region(&it.job) || !self.asked.is_by_region)
-        };
-        let is_whole = !by_day && rolls.check_ins() == *check_ins && rolls.charged.iter().all(is_own);
-        let of_coverage = read(census.as_slice());
-        // Coverage has less noise, so it serves unless it has more phones too many than the roll's noise comes to.
-        let is_better = |roll: &Vec<Arc<Census>>| {
-            let phones = |all: &[Arc<Census>]| all.iter().map(|it| it.uploads().value).sum::<f64>();
-            let noise = Total::sum(roll.iter().filter_map(|it| it.phone_days(None))).variance.sqrt();
-            of_coverage.as_ref().is_none_or(|it| phones(it) - phones(roll) > noise)
-        };
-        match read(&rolls.charged).filter(|it| is_whole && is_better(it)) {
-            Some(roll) => Some((roll, self.asked.demands.schema > 0)),
-            None => Some((of_coverage?, false)),
+        Measurement {
+            slots,
+            answers: self.answers(part),
+            demands,
+            // A roll for domains lacks many phones for another reason, so there it takes a sign that older apps exist.
+            may_lag: demands.schema > 0 && (follows_older || !demands.domains),
+            day: part.census().filter(|it| it.entry.slots.covers(slots)).and_then(read).map(|it| it.1),
+            of_fleet: own(&part.own.rolls),
+            of_regions: own(&part.regions),
         }
     }
 
-    /// The share of the check-ins of `part` whose app has a schema from the one that is needed to this `size`.
+    /// The share of the check-ins of `part` whose app has a schema from the one that is needed to this `size`, of those that
+    /// have a newer SDK. A roll cannot tell that its apps' schemas are not larger still.
     pub fn with_schema(&self, part: &Part, size: i64) -> Option<Interval> {
-        let each = part.own.rolls.charged.iter().map(|it| BySchema::of(&it.job, it.among(self.releases)?));
-        let counts = each.map(|it| Some(it?.within(self.asked.demands.schema..=size)));
-        let count = Total::sum(counts.collect::<Option<Vec<_>>>()?.into_iter());
-        coverage::share(count.interval(), part.own.check_ins as f64)
+        let count = |it: &Source| match BySchema::of(&it.job, it.among(self.releases)?) {
+            Some(counts) => Some(counts.within(self.asked.demands.schema..=size)),
+            None => it.census(self.releases)?.uploads(None),
+        };
+        let counts = part.own.rolls.charged.iter().map(count).collect::<Option<Vec<_>>>()?;
+        let newer = part.census().and_then(|it| it.census(self.releases)?.share(it.uploads));
+        let all = part.own.check_ins as f64 * newer.map_or(1.0, |it| it.high);
+        coverage::share(Total::sum(counts.into_iter()).interval(), all)
     }
 
     /// The check-ins that its rolls do not cover are the `rest`.
@@ -206,9 +219,8 @@ impl Reading<'_> {
         let (job, slots, check_ins) = (&source.job, source.entry.slots, source.uploads);
         let (release, scheduled) = (source.among(self.releases)?, job.scheduled(slots)?);
         let (demands, threshold) = (self.asked.demands, scheduled.calibration.threshold as f64);
-        // Phones with an older SDK skip every measuring job, and wiped ones skip a long one for good.
-        let misses_none =
-            demands.newer_sdk && long_since(job.slots.start, slots).is_none_or(|it| self.asked.start <= it);
+        // Phones with an older SDK skip every measuring job.
+        let misses_none = demands.newer_sdk && self.asked.has_wiped_phones_in(job, slots);
         let (least, most) = if let Some(counts) = BySchema::of(job, release) {
             let (enough, older) = (counts.within(demands.schema..), counts.within(..demands.schema));
             let others = Total { value: check_ins as f64 - older.value, ..older };
@@ -216,10 +228,12 @@ impl Reading<'_> {
             (Some(enough), Some(if misses_none && shown.value < others.value { shown } else { others }))
         } else {
             let own = Demands::of_roll(job).unwrap_or(Demands::OF_COVERAGE);
-            let (least, most) = match Census::of(job, release) {
-                Some(census) if own.include(demands) => (Some(census.uploads()), census.uploads()),
-                Some(census) => {
-                    (census.with_schema(demands.schema).filter(|_| !demands.domains), census.uploads())
+            let (least, most) = match Census::of(job, release).and_then(|it| Some((it.uploads(None)?, it))) {
+                Some((all, _)) if own.include(demands) => (Some(all), all),
+                Some((all, census)) => {
+                    let without =
+                        census.most_without_schema(None, demands.schema).filter(|_| !demands.domains);
+                    (without.map(|it| minus(all, it)), all)
                 }
                 None if is_ample(&scheduled, check_ins) => {
                     let variance = scheduled.calibration.variances[0] as f64;

@@ -25,19 +25,26 @@ pub(super) struct Measuring {
 }
 
 impl Neighbours {
-    /// The next that `job` needs, of at most two. Where a roll has no room, the count by schema stands in for it.
+    /// The next that `job` needs, of at most three. Where a roll has no room, the count by schema stands in for it. A job on
+    /// check-ins has that anyway, since no roll counts the older SDKs that answer it.
     pub(super) fn measuring_for(&self, job: &Arc<CheckedJob>) -> Option<Measuring> {
-        self.coverage_for(job).or_else(|| match self.class_of(job) {
-            Some(class) if self.has_roll(job, &class) => None,
-            Some(class) => self.roll_for(job, &class).or_else(|| self.respondents_for(job)),
-            None => self.respondents_for(job),
+        let classes = self.classes_of(job);
+        let mut lacking = classes.iter().filter(|it| !self.has_roll(job, it));
+        let (mut roll, by_schema) =
+            (|| lacking.find_map(|it| self.roll_for(job, it)), || self.respondents_for(job));
+        let coverage =
+            (coverage::needs_newer_sdk(job) || !classes.is_empty()).then(|| self.coverage_for(job));
+        coverage.flatten().or_else(|| match classes.first().filter(|_| coverage::matters_to(job)) {
+            Some(class) if self.has_roll(job, class) => roll(),
+            Some(_) => roll().or_else(by_schema),
+            None => by_schema().or_else(roll),
         })
     }
 
-    /// If `job` needs one, and the deployment has none for its present schema that will go on. It follows one for an earlier
+    /// If the deployment has none for its present schema that will go on. It follows one for an earlier
     /// schema when that one's term ends. If it cannot, the earlier one goes on, and `job` does without.
     fn coverage_for(&self, job: &Job) -> Option<Measuring> {
-        let schema: Schema = coverage::needs_newer_sdk(job).then(|| (self.schema)())??;
+        let schema: Schema = (self.schema)()?;
         let present: Vec<_> = self.renewing.iter().filter(|it| self.measures_soon(it)).collect();
         let regions = Vec::from_iter(coverage::regions(&schema));
         if present
@@ -83,10 +90,11 @@ impl Neighbours {
         Some(Measuring { job: job.filter(|it| serves(it))?, replaced: BTreeSet::new() })
     }
 
-    /// The class of `job`, if it needs a roll.
-    pub(super) fn class_of(&self, job: &Job) -> Option<Class> {
-        let schema = coverage::matters_to(job).then(|| (self.schema)())??;
-        Class::of(job, &schema, self.earlier_schemas.first().unwrap_or(&schema).size())
+    /// Those whose rolls `job` needs.
+    pub(super) fn classes_of(&self, job: &Job) -> Vec<Class> {
+        let of =
+            |schema: Schema| Class::of(job, &schema, self.earlier_schemas.first().unwrap_or(&schema).size());
+        rolls::can_have(job).then(|| (self.schema)()).flatten().map(of).unwrap_or_default()
     }
 
     fn has_roll(&self, job: &Job, class: &Class) -> bool {
@@ -102,7 +110,7 @@ impl Neighbours {
         let schema = (self.schema)()?;
         // With a first schema of no size, every job that can use a roll has a class.
         let classes: Vec<_> =
-            self.jobs.iter().chain([job]).filter_map(|it| Class::of(it, &schema, -1)).collect();
+            self.jobs.iter().chain([job]).flat_map(|it| Class::of(it, &schema, -1)).collect();
         let rolls = self.jobs.iter().filter(|it| rolls::demands(it).is_some());
         let (needed, idle): (Vec<_>, _) =
             rolls.partition(|it| classes.iter().any(|class| class.is_counted_by(it)));
@@ -240,7 +248,7 @@ mod tests {
         for _ in 0..3 {
             for (name, sql) in examples(all.now.plus(24).day()) {
                 let job = create_from(&mut all, &name, &sql);
-                assert!(all.class_of(&job).is_none_or(|class| all.has_roll(&job, &class)), "{name}");
+                assert!(all.classes_of(&job).iter().all(|class| all.has_roll(&job, class)), "{name}");
             }
             assert_eq!(measuring(&all)[0].iter().collect::<BTreeSet<_>>().len(), 2);
             (all.now, all.earliest) = (all.now.plus(28 * 24), all.earliest.plus(28 * 24));
@@ -271,7 +279,8 @@ mod tests {
         jobs.push(coverage::job(NAME, first.slots().start, &schema));
         jobs.into_iter().for_each(|it| all.push(prepare(it, &crate::keyless_trust()).unwrap().0));
         for job in all.jobs.clone() {
-            let lacking = all.class_of(&job).filter(|class| !all.has_roll(&job, class));
+            let lacking =
+                Vec::from_iter(all.classes_of(&job).into_iter().filter(|class| !all.has_roll(&job, class)));
             lacking.into_iter().for_each(|class| all.push(all.roll_for(&job, &class).unwrap().job));
         }
         assert_eq!(measuring(&all)[0].len(), 2);

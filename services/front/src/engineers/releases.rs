@@ -98,7 +98,8 @@ pub(super) fn report(
 
 impl Shared {
     pub(super) async fn context(&self, Listed { job, slots, .. }: &Listed) -> Result<Context, Problem> {
-        let (reader, asked, slots, schema) = (self.clone(), job.clone(), *slots, self.schema().await?);
+        let (reader, asked, slots, schema) =
+            (self.clone(), job.clone(), *slots, self.schemas_for(job).await?);
         let logged =
             compute(move || reader.read(|catalog| Ok(Logged::of(catalog, &asked, slots, Some(&schema)))))
                 .await?;

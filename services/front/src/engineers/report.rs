@@ -7,7 +7,7 @@ use query::{
 };
 use question::{CHECK_INS, Formula, Measure, Notes, Question, Term, Value, domain_name};
 
-use super::lacks::Exposure;
+use super::lacks::{Exposure, Regions};
 use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Lack, Per, ReleaseReport};
 
 /// The numbers of a labelled row. First come the release's own columns, with an estimate in place of each wide total.
@@ -85,6 +85,7 @@ pub fn label_rows(
         report.count_own_answers(job, &columns, &Vec::from_iter(uploads));
     }
     report.set_shares(job, can_answer);
+    let mut regions = Regions::default();
     for row in shown {
         // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
         let Some(labels) = labels(job, domains, row.cohort, columns.rollup) else { continue };
@@ -93,17 +94,18 @@ pub fn label_rows(
         let mut row =
             LabelledRow { cohort, ..columns.row(&estimator.row(level, &totals), &totals, labels, &report) };
         let region = columns.region.and_then(|at| row.labels.get(at).cloned());
-        let mut phone_days = report.coverage.phone_days_of(region.as_ref());
+        let (mut phone_days, answered) = regions.get(&report.coverage, region.as_ref());
         if let Some(by_day) = columns.by_day {
             let Value::Integer(days_ago @ 1..=7) = row.labels[by_day.dimension] else { continue };
             row.labels[by_day.dimension] =
                 days::label(Day(release.slots.start.day().0.saturating_sub(days_ago as u32)));
             phone_days = phone_days
                 .and(report.coverage.of_instalment(region.as_ref(), days_ago as u32))
-                .map(Total::interval);
+                .and_then(|it| it.finish());
         }
         let exposure = Exposure {
             phone_days: phone_days.filter(|_| hours_missed == 0),
+            answered,
             has_region: region.is_some(),
             is_of_check_ins: hours_missed == 0 && columns.by_day.is_none(),
         };
@@ -224,6 +226,7 @@ impl Columns {
             beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
             labels,
             partial: false,
+            answered: None,
             phone_days: None,
             divisor: None,
             rates: Vec::new(),
@@ -318,7 +321,7 @@ impl ReleaseReport {
         let is_hourly = |it: &Measure| matches!(it.formula, Formula::Hourly { .. });
         if self.coverage.is_after_outage()
             && Caveat::depends_on_backlog(job)
-            && (self.coverage.denominator == Denominator::CheckIns
+            && (self.coverage.denominator == Denominator::CheckIns && self.coverage.phone_days.is_none()
                 || Notes::of(job).measures.iter().any(is_hourly))
         {
             self.caveats.push(Caveat::AfterOutage);

@@ -8,6 +8,7 @@ use protocol::{Catalog, CheckedJob, Day, Job, Release, ReleaseEntry, Scheduled, 
 use query::{
     coverage::{self, Census},
     respondents::{self, Demands},
+    rolls,
 };
 
 use super::{coverage::uploads_in, measured::Asked, releases::charged};
@@ -48,8 +49,9 @@ impl Source {
 }
 
 impl Sources {
-    /// Those of coverage that end within `slots`, or not long before their start.
+    /// Those of coverage for the days that `slots` touch, and those that end not long before their start.
     pub fn of_coverage(catalog: &Catalog, slots: Slots) -> Self {
+        let slots = Slots { end: Slot(slots.end.0.next_multiple_of(24)), ..slots };
         let near = Slots { start: Slot(slots.start.0.saturating_sub(FRESH_HOURS)), ..slots };
         let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(near));
         let mut found = Self::default();
@@ -63,26 +65,48 @@ impl Sources {
     /// Those that lie within `slots`, have check-ins enough to show anything, and count only phones that can answer what is
     /// `asked`. They are all of one job: a roll, or a count by schema.
     pub fn of_rolls(catalog: &Catalog, slots: Slots, asked: Asked) -> Self {
-        let (demands, since) = (asked.demands, asked.since(slots));
-        let by_schema = |job: &Job| {
-            !demands.domains && respondents::tells_apart(job, (demands.schema > 0).then_some(demands.schema))
-        };
+        let demands = asked.demands;
+        Self::of_best(catalog, slots, asked, |job| {
+            let by_schema = !demands.domains
+                && respondents::tells_apart(job, (demands.schema > 0).then_some(demands.schema));
+            let is_roll =
+                Demands::of_roll(job).is_some_and(|it| it.include(demands)) && rolls::has_total(job);
+            let fit = (
+                asked.is_met_by(job) && demands.newer_sdk,
+                by_schema,
+                coverage::is_by_region(job) == asked.is_by_region,
+            );
+            (by_schema || is_roll).then_some(fit)
+        })
+    }
+
+    /// The same, of a roll of the very phones that answer, by region.
+    pub fn of_regions(catalog: &Catalog, slots: Slots, asked: Asked) -> Self {
+        Self::of_best(catalog, slots, asked, |job| {
+            let is_own = asked.is_by_region && asked.is_met_by(job) && asked.has_wiped_phones_in(job, slots);
+            is_own.then(|| coverage::listed_regions(job).len()).filter(|it| *it > 0)
+        })
+    }
+
+    /// Those of the job that has a `fit`, and covers most. The better fit decides between equals.
+    fn of_best<T: Ord + Copy>(
+        catalog: &Catalog,
+        slots: Slots,
+        asked: Asked,
+        fit: impl Fn(&Job) -> Option<T>,
+    ) -> Self {
         let is_useful =
             |it: &Scheduled<'_>| slots.covers(it.slots) && is_ample(it, uploads_in(catalog, it.slots));
         let of = |job: &Arc<CheckedJob>| {
-            let mut found = Self::default();
+            let (fit, mut found) = (fit(job)?, Self::default());
             found.add(catalog, job, slots, is_useful);
             let coming = found.coming.keys().map(|it| uploads_in(catalog, *it));
             let uploads = coming.fold(found.check_ins(), u64::saturating_add);
-            let is_as_old = uploads > 0 && since.is_some_and(|it| job.slots.start <= it);
-            let fit =
-                (asked.is_met_by(job), by_schema(job), coverage::is_by_region(job) == asked.is_by_region);
-            (Reverse((is_as_old, uploads, fit, job.releases[0].length, job.slots.start)), found)
+            let is_as_old = uploads > 0 && asked.since(slots).is_some_and(|it| job.slots.start <= it);
+            Some((Reverse((is_as_old, uploads, fit, job.releases[0].length, job.slots.start)), found))
         };
         let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(slots));
-        let each =
-            jobs.filter(|it| by_schema(it) || Demands::of_roll(it).is_some_and(|it| it.include(demands)));
-        each.map(of).min_by_key(|it| it.0).map(|it| it.1).unwrap_or_default()
+        jobs.filter_map(of).min_by_key(|it| it.0).map(|it| it.1).unwrap_or_default()
     }
 
     /// All the uploads of the hours of those that are charged.

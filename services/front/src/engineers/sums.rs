@@ -13,11 +13,10 @@ use query::{
 use question::{Formula, Notes, Term, Value};
 
 use super::{
-    answers::Answers,
     coverage::least,
     gaps::{Gaps, spanning},
     instalments::{Completion, Instalments},
-    lacks::Exposure,
+    lacks::{Exposure, Regions},
     report::{Columns, noisy},
 };
 use crate::api::{
@@ -152,9 +151,11 @@ impl Adding<'_> {
             // A day goes by the release of its first instalment.
             let period = Slots::starting(report.slots.start.plus(24), report.slots.len());
             let firsts = reports.filter(|it| period.covers(it.slots));
-            report.coverage.check_ins = Coverage::sum(firsts.clone().map(|it| &it.coverage)).check_ins;
-            if report.coverage.check_ins > 0 {
-                report.coverage.answers = Answers::sum(firsts.clone().map(|it| &it.coverage.answers));
+            let Coverage { check_ins, answers, measurements, .. } =
+                Coverage::sum(firsts.clone().map(|it| &it.coverage));
+            report.coverage.check_ins = check_ins;
+            if check_ins > 0 {
+                (report.coverage.answers, report.coverage.measurements) = (answers, measurements);
             }
             let awaited = not_out
                 .iter()
@@ -249,10 +250,15 @@ impl Adding<'_> {
         };
         let lacks_values = summed.clone().any(is_unlisted);
         let lacks_hours = days.is_none() && (report.hours_missed > 0 || has_gaps);
-        let whole =
-            self.cohorts(summed, report.slots).saturating_mul(days.map_or(releases.len() as u64, |_| 1));
+        // A release of hours in which nobody checked in withholds nothing.
+        let with_uploads =
+            releases.iter().filter(|(_, it)| it.coverage.check_ins > 0 || it.every_row().next().is_some());
+        let whole = self
+            .cohorts(summed, report.slots)
+            .saturating_mul(days.map_or(with_uploads.count() as u64, |_| 1));
         let region = kept.iter().position(|at| Some(*at) == columns.region);
         let is_answered = releases.iter().all(|(_, it)| it.hours_missed == 0);
+        let mut regions = Regions::default();
         for (labels, sum) in sums {
             let level = level(&labels);
             let beyond_bounds =
@@ -264,9 +270,10 @@ impl Adding<'_> {
                 columns.drop_hourly(&mut row);
             }
             let region = region.and_then(|at| row.labels.get(at).cloned());
+            let (phone_days, answered) = regions.get(&report.coverage, region.as_ref());
             let by_upload = || Completion {
                 withheld: Interval::exactly(0.0),
-                phone_days: report.coverage.phone_days_of(region.as_ref()).filter(|_| is_answered),
+                phone_days: phone_days.filter(|_| is_answered),
                 cohorts: sum.rows.len() as u64,
                 is_final: true,
             };
@@ -284,7 +291,7 @@ impl Adding<'_> {
             report.finish(
                 &mut row,
                 columns,
-                Exposure { phone_days, has_region: region.is_some(), is_of_check_ins },
+                Exposure { phone_days, answered, has_region: region.is_some(), is_of_check_ins },
                 &lacks,
             );
             row.allow_for(withheld, columns);

@@ -2,11 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use query::{coverage, rolls};
+use protocol::CheckedJob;
+use query::rolls;
 use tokio::time::sleep;
 use transport::Problem;
 
-use super::{Shared, compute, create::append_measuring, starting};
+use super::{Shared, compute, create::append_measuring, measuring::Measuring, starting};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -26,20 +27,30 @@ async fn try_adding_rolls(shared: &Shared) -> Result<(), Problem> {
     // One that was retired stays so.
     let sorted = move || {
         let rolls: Arc<[_]> = jobs.into_iter().filter(|it| rolls::demands(it).is_some()).collect();
-        Ok((rolls, Vec::from_iter(running.into_iter().filter(|it| coverage::matters_to(it)))))
+        Ok((rolls, Vec::from_iter(running.into_iter().filter(|it| rolls::can_have(it)))))
     };
-    let (ever_logged, running) = compute(sorted).await?;
+    let (mut ever_logged, running) = compute(sorted).await?;
     for job in running {
-        let (neighbours, ever_logged) = (shared.neighbours().await?, ever_logged.clone());
-        let wanted = move || {
-            let class =
-                neighbours.class_of(&job).filter(|_| job.slots.end > neighbours.now.day().slots().end)?;
-            let has_had_one = ever_logged.iter().chain(&neighbours.jobs).any(|it| class.is_counted_by(it));
-            (!has_had_one).then(|| neighbours.roll_for(&job, &class))?
-        };
-        if let Some(roll) = compute(move || Ok(wanted())).await? {
+        while let Some(roll) = next_roll(shared, job.clone(), ever_logged.clone()).await? {
+            ever_logged = ever_logged.iter().chain([&roll.job]).cloned().collect();
             append_measuring(shared, roll, "tally").await?;
         }
     }
     Ok(())
+}
+
+async fn next_roll(
+    shared: &Shared,
+    job: Arc<CheckedJob>,
+    ever_logged: Arc<[Arc<CheckedJob>]>,
+) -> Result<Option<Measuring>, Problem> {
+    let neighbours = shared.neighbours().await?;
+    let has_time = job.slots.end > neighbours.now.day().slots().end;
+    compute(move || {
+        let had = || ever_logged.iter().chain(&neighbours.jobs);
+        let classes = neighbours.classes_of(&job).into_iter();
+        let mut lacking = classes.filter(|class| has_time && !had().any(|it| class.is_counted_by(it)));
+        Ok(lacking.find_map(|class| neighbours.roll_for(&job, &class)))
+    })
+    .await
 }

@@ -234,7 +234,9 @@ impl<'a> Cells<'a> {
             Number::PerThousand => real(*row.per_1000.get(at)?),
             Number::Rate => real(*row.rates.get(at)?),
             Number::PhoneDays => real(Rate { interval: row.phone_days?, at_least: false }),
-            Number::Answered => real(Rate { interval: self.release.answered?, at_least: false }),
+            Number::Answered => {
+                real(Rate { interval: row.answered.or(self.release.answered)?, at_least: false })
+            }
         };
         Some(match part {
             Part::Value => value,

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use privacy::Noise;
-use protocol::{CheckedJob, CohortKey, Day, Hash, Release, ReleaseEntry, Row, Slot};
-use query::{Caveat, Schema, respondents::Demands};
+use protocol::{CheckedJob, CohortKey, Day, Hash, Release, ReleaseEntry, Row, Slot, Slots};
+use query::{Caveat, Schema, coverage::listed_regions, respondents::Demands, rolls};
 use question::{Notes, Question, Value};
 
 use super::super::{
@@ -18,6 +18,7 @@ use crate::api::{
 };
 
 mod fleets;
+mod regions;
 mod shares;
 
 const SCHEMA: &str = "column = [{ name = 'region', of = 'phone', from = 0, to = 2 }, \
@@ -44,6 +45,9 @@ struct Crowd {
     has_old_app: bool,
     /// Otherwise its schema is larger than the job's by so much.
     newer_by: i64,
+    names_domains: bool,
+    /// That each of their check-ins covers.
+    hours: i64,
 }
 
 const CALM: Crowd = Crowd {
@@ -57,6 +61,8 @@ const CALM: Crowd = Crowd {
     can_answer: true,
     has_old_app: false,
     newer_by: 0,
+    names_domains: true,
+    hours: 24,
 };
 
 /// A check-in of a crowd's phone, or one of its warnings.
@@ -68,8 +74,8 @@ impl question::Row for &Columns {
     }
 }
 
-/// A job, the one that measures its coverage, and one that counts its respondents.
-struct Jobs([CheckedJob; 3]);
+/// A job, the one that measures its coverage, and one that counts its respondents. Then come any rolls that it has.
+struct Jobs([CheckedJob; 3], Vec<CheckedJob>);
 
 impl Jobs {
     fn grouped_by(keys: &str) -> Self {
@@ -90,7 +96,7 @@ impl Jobs {
         let job = query::compile("a", &sql, &schema, Slot(0)).unwrap();
         let respondents = query::respondents::job_for(&job, Day(0), &schema).unwrap();
         let jobs = [job, query::coverage::job("b", Slot(0), &schema), respondents];
-        Self(jobs.map(|job| job.check_for(false).unwrap()))
+        Self(jobs.map(|job| job.check_for(false).unwrap()), Vec::new())
     }
 
     /// Of days 8 to 14, which have all the instalments of day 7.
@@ -113,6 +119,18 @@ impl Jobs {
         hours_missed: u32,
         noise: &mut Noise,
     ) -> ReleaseReport {
+        self.over(day.slots(), measured, fleet, hours_missed, noise)
+    }
+
+    /// The same, for some `slots` of one day.
+    fn over(
+        &self,
+        slots: Slots,
+        measured: (Day, &[Crowd]),
+        fleet: &[Crowd],
+        hours_missed: u32,
+        noise: &mut Noise,
+    ) -> ReleaseReport {
         let [job, measuring, counting] = &self.0;
         let platforms = fleet.iter().map(|it| it.platform).fold(1, i64::max);
         let schema = SCHEMA.replacen("to = 1", &format!("to = {platforms}"), 1);
@@ -120,14 +138,23 @@ impl Jobs {
         let domains: Vec<_> = job.dimensions.iter().map(|it| it.domain.clone()).collect();
         let (check_ins, missed) =
             (fleet.iter().map(|it| it.phones).sum(), |all| all * u64::from(hours_missed) / 24);
-        let census = release(measuring, measured.0, measured.1, |it| (it.phones, 1), noise);
+        let reads_domains = job.question.contains("link");
+        let demands = Demands { domains: reads_domains, ..Demands::of(job, None) };
+        let [size, first] = [job, measuring].map(|it| Notes::of(it).schema_size.unwrap());
+        let sizes = [if first < size { first } else { 0 }, size];
+
+        let census = release(measuring, sizes, measured.0.slots(), measured.1, |it| (it.phones, 1), noise);
         let own_noise = &mut Noise::from_seed(Hash::of(&protocol::encode(&census)).0);
-        let respondents = release(counting, day, fleet, |it| (it.phones, 1), own_noise);
-        let source = |job: &CheckedJob, day: Day, fleet: &[Crowd]| Source {
+        let mut releases = vec![census];
+        for roll in [counting].into_iter().chain(&self.1) {
+            let phones = |it: &Crowd| (it.phones * u64::from(it.names_domains || !roll.is_opaque()), 1);
+            releases.push(release(roll, sizes, slots, fleet, phones, own_noise));
+        }
+        let source = |job: &CheckedJob, slots, fleet: &[Crowd]| Source {
             job: job.clone().into(),
             entry: ReleaseEntry {
                 job: job.id(),
-                slots: day.slots(),
+                slots,
                 share: privacy::Fraction::ONE,
                 numbers: Hash::default(),
                 is_too_large: false,
@@ -142,27 +169,42 @@ impl Jobs {
             ..Coverage::default()
         };
         let context = Context { can_answer: None, coverage, caveats, hours_missed };
-        let (census_of, counted) = (source(measuring, measured.0, measured.1), source(counting, day, fleet));
-        let period = |source: &Source, census, charged| Period {
-            slots: source.entry.slots,
-            check_ins: source.uploads,
-            census,
-            rolls: Sources { charged, ..Sources::default() },
+        let of = |job: Option<&CheckedJob>| {
+            let ample = job.filter(|it| is_ample(&it.scheduled(slots).unwrap(), check_ins));
+            Sources {
+                charged: Vec::from_iter(ample.map(|it| source(it, slots, fleet))),
+                ..Sources::default()
+            }
         };
-        let is_ample = is_ample(&counting.scheduled(day.slots()).unwrap(), check_ins);
-        let (rolls, is_own) = (Vec::from_iter(is_ample.then(|| counted.clone())), measured.0 == day);
+        let total = self.1.iter().find(|it| rolls::has_total(it) && demands.newer_sdk);
+        let (census, is_own) =
+            (source(measuring, measured.0.slots(), measured.1), measured.0.slots() == slots);
         let part = Part {
-            own: period(&counted, is_own.then(|| census_of.clone()), rolls),
-            last_day: (!is_own).then(|| period(&census_of, Some(census_of.clone()), Vec::new())),
+            own: Period {
+                slots,
+                check_ins,
+                census: is_own.then(|| census.clone()),
+                rolls: of(total.or(Some(counting))),
+            },
+            last_day: (!is_own).then(|| Period {
+                slots: census.entry.slots,
+                check_ins: census.uploads,
+                census: Some(census),
+                rolls: Sources::default(),
+            }),
+            regions: of(self.1.iter().find(|it| !listed_regions(it).is_empty())),
             awaits_census: false,
         };
-        let (demands, is_by_region) = (Demands::of(job, None), query::coverage::is_by_region(job));
-        let asked = Some(Asked { demands, start: job.slots.start, is_by_region, follows_older: true });
-        let logged = Logged { context, asked, parts: vec![part], ..Logged::default() };
+        let is_by_region = query::coverage::is_by_region(job);
         let asked =
-            |it: &Crowd| (if it.has_old_app { 0 } else { it.warned - missed(it.warned) }, it.warnings);
-        let release = release(job, day, fleet, asked, noise);
-        label(job, &domains, &release, Hash::default(), logged.with(&[census, respondents], job)).unwrap()
+            Some(Asked { demands, start: job.slots.start, is_by_region, follows_older: !reads_domains });
+        let logged = Logged { context, asked, parts: vec![part], ..Logged::default() };
+        let asked = |it: &Crowd| {
+            let skips = it.has_old_app || reads_domains && !it.names_domains;
+            (if skips { 0 } else { it.warned - missed(it.warned) }, it.warnings)
+        };
+        let release = release(job, sizes, slots, fleet, asked, noise);
+        label(job, &domains, &release, Hash::default(), logged.with(&releases, job)).unwrap()
     }
 
     /// Of the `week`, less any release that is `lost`.
@@ -188,28 +230,29 @@ impl Jobs {
     }
 }
 
-/// `rows` gives how many of a crowd's phones have rows, and how many each has.
+/// `rows` gives how many of a crowd's phones have rows, and how many each has. Old apps' schemas have the first size.
 fn release(
     job: &CheckedJob,
-    day: Day,
+    [old_size, size]: [i64; 2],
+    slots: Slots,
     fleet: &[Crowd],
     rows: impl Fn(&Crowd) -> (u64, usize),
     noise: &mut Noise,
 ) -> Release {
     let (question, mut sums) =
         (job.question.parse::<Question>().unwrap(), BTreeMap::<CohortKey, Vec<u64>>::new());
-    let size = Notes::of(job).schema_size.unwrap();
     for crowd in fleet.iter().filter(|it| it.can_answer || question.sample.is_none()) {
         let carried = format!("day_{}_covered", crowd.delay);
         let columns =
             [("region", crowd.region), ("platform", crowd.platform), ("event_date", crowd.delay.into())];
         let columns = columns
             .into_iter()
-            .chain([("hours_covered", 24), (&carried, 1)])
-            .chain([("schema_size", if crowd.has_old_app { 0 } else { size + crowd.newer_by })]);
+            .chain([("hours_covered", crowd.hours), (&carried, 1)])
+            .chain([("schema_size", if crowd.has_old_app { old_size } else { size + crowd.newer_by })]);
         let [allowed, blocked] = [0, 1].map(|is_blocked| {
             let columns = columns.clone().chain([("is_blocked", is_blocked)]);
-            Columns(columns.map(|(name, it)| (name.into(), Value::Integer(it))).collect())
+            let link = ("link".into(), Value::Name("a.com".into()));
+            Columns(columns.map(|(name, it)| (name.into(), Value::Integer(it))).chain([link]).collect())
         });
         let (phones, each) = rows(crowd);
         let rows = (0..each).map(|at| if at < crowd.blocked { &blocked } else { &allowed });
@@ -220,11 +263,11 @@ fn release(
                 .for_each(|(sum, it)| *sum += phones * u64::from(it));
         }
     }
-    let calibration = job.scheduled(day.slots()).unwrap().calibration;
+    let calibration = job.scheduled(slots).unwrap().calibration;
     let rows = sums
         .into_iter()
         .filter_map(|(cohort, it)| Some(Row { cohort, values: calibration.release(&it, noise)? }));
-    Release { salt: Hash::default(), job: job.id(), slots: day.slots(), rows: rows.collect() }
+    Release { salt: Hash::default(), job: job.id(), slots, rows: rows.collect() }
 }
 
 /// Each row's count, with the true number of events in so many `days`.
@@ -376,7 +419,7 @@ fn a_replaced_jobs_having_drops_no_rows_and_each_exported_day_has_its_own_headin
     assert_eq!(Vec::from_iter(found), [0, 0, 0, 0, 1, 1]);
 }
 
-/// No share can tell where the absent belong. The count is of the phones that answered, and the phone-days beside it show the fall.
+/// No share can tell where phones belong that skip coverage too. The count is of the phones that answered, and the phone-days beside it show the fall.
 #[test]
 fn a_region_whose_phones_alone_are_absent_has_its_own_phone_days_and_rate() {
     let small = Crowd { region: 1, phones: 100_000, warned: 6000, ..CALM };
@@ -416,7 +459,11 @@ fn counts_are_lower_bounds_if_under_a_tenth_answered() {
     let fleet = [CALM, Crowd { phones: 2_000_000, has_old_app: true, ..CALM }];
     let report = Jobs::grouped_by("region").week(&fleet, 0).remove(0);
     let (count, rate) = (report.rows[0].estimates[1], report.rows[0].rates[0]);
-    assert!(count.at_least && rate.at_least && count.high < 20_000, "{report:?}");
+    assert!(count.at_least && count.high < 20_000, "{report:?}");
+    assert!(
+        !rate.at_least && (rate.interval.value - 60.0).abs() < 6.0,
+        "it is of those that answered: {rate:?}"
+    );
     assert!(report.caveats.contains(&Caveat::Partial) && report.answered.unwrap().high < 0.1);
 }
 

@@ -1,5 +1,6 @@
 //! Drawn weeks, with waves, late cohorts, old SDKs and apps, a growing schema, retirements and lost hours. The phones that do not
-//! answer are all in one cohort here, so each number is judged by the phones that did.
+//! answer are all in one cohort here. Each number is judged by the phones that did, and a count by all phones as well, unless the
+//! absent add more to its row than their share of the phones.
 
 use query::Interval;
 
@@ -127,7 +128,8 @@ impl Truth {
             self.crowds.iter().filter(|it| it.0.can_answer).map(|(it, share)| share * of(it)).sum::<f64>()
         };
         let warnings = |it: &Crowd| events(it, it.warnings);
-        let days = |it: &Crowd| if has("region", it.region) { it.phones as f64 } else { 0.0 };
+        let phones = |it: &Crowd| if has("region", it.region) { it.phones as f64 } else { 0.0 };
+        let days = |it: &Crowd| f64::from(!it.has_old_app) * phones(it);
         let holds = |it: Interval, truth: f64| (it.low..=it.high).contains(&truth);
 
         let count = row.estimates[1];
@@ -135,15 +137,21 @@ impl Truth {
             true => ("at least a count", count.low as f64 <= all(&warnings)),
             false => ("count", holds(count.interval(), answered(&warnings))),
         }];
+        // Old SDKs tell no job their region, so they are allowed for by their share of the whole fleet.
+        let spread = all(&|it| it.phones as f64) / all(&|it| f64::from(it.can_answer) * it.phones as f64);
+        let at_most = spread * all(&|it| f64::from(it.can_answer) * phones(it)) / answered(&phones);
+        if !count.at_least && all(&warnings) <= at_most * answered(&warnings) {
+            claims.push(("whole count", holds(count.interval(), all(&warnings))));
+        }
         if row.lacks.is_empty() {
             let blocked = answered(&|it| events(it, it.blocked));
             let [share, allowed] = [blocked / answered(&warnings), answered(&warnings) - blocked];
             claims.extend(row.measures[0].map(|it| ("quotient", holds(it, share))));
             claims.extend(row.measures[1].map(|it| ("arithmetic", holds(it, allowed))));
         }
-        // Old apps have phone-days. In a row that lacks hours, a rate is of the rest.
+        // In a row that lacks hours, a rate is of the rest.
         let sent = |it: &Crowd| f64::from(!it.has_old_app) * warnings(it);
-        let of_all = answered(&warnings) / all(&|it| f64::from(it.can_answer) * days(it));
+        let of_all = answered(&warnings) / answered(&days);
         let [of_all, of_asked] = [of_all, asked(&sent) / asked(&days)].map(|it| 1000.0 * it);
         claims.extend(row.per_1000.first().map(|it| match (it.at_least, row.lacks.is_empty()) {
             (true, _) => ("at least a rate", it.interval.low <= of_asked),
@@ -229,11 +237,14 @@ fn unmarked_intervals_and_lower_bounds_hold_on_any_fleet() {
         failed.extend((held < BAR).then_some(kind));
     }
     // No single release lacks anything that its rates are divided by.
-    assert!(failed.is_empty() && verdicts.0.len() == 4 * 7 - 2, "{failed:?}");
+    assert!(failed.is_empty() && verdicts.0.len() == 4 * 8 - 2, "{failed:?}");
     // Marks on everything would be true too.
     for form in ["releases", "sums", "days"] {
         let [whole, marked] = ["count", "at least a count"]
             .map(|claim| verdicts.0[&(form.into(), claim)].values().map(|it| it[0]).sum::<f64>());
-        assert!(whole >= (whole + marked) / 3.0, "{form}: {whole} and {marked}");
+        assert!(
+            whole >= (whole + marked) / 3.0 && marked >= (whole + marked) / 8.0,
+            "{form}: {whole} and {marked}"
+        );
     }
 }

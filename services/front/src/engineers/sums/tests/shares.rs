@@ -81,13 +81,13 @@ fn new_and_wiped_phones_mark_nothing() {
 /// The job was made during one rollout, and another follows it.
 #[test]
 fn the_rollout_of_a_column_that_the_job_does_not_read_marks_nothing() {
-    let Jobs([job, coverage, respondents]) = Jobs::grouped_by("region");
+    let Jobs([job, coverage, respondents], rolls) = Jobs::grouped_by("region");
     let notes = Notes { least_schema: Notes::of(&job).schema_size.map(|it| it - 3), ..Notes::of(&job) };
     let job = protocol::Job { notes: notes.text(), ..protocol::Job::clone(&job) }.check_for(false).unwrap();
     let rollout = |fleet: &[Crowd], in_1000| {
         with_some(fleet, in_1000, |it| Crowd { newer_by: [-3, 3][in_1000 as usize % 2], ..it })
     };
-    assert_eq!(share_marked(&Jobs([job, coverage, respondents]), rollout), 0.0);
+    assert_eq!(share_marked(&Jobs([job, coverage, respondents], rolls), rollout), 0.0);
 }
 
 #[test]
