@@ -15,7 +15,7 @@ use crate::{
     outsiders::run,
     releases::Phones,
     running::{persist, to_front, wait_until_offered},
-    site::{PATIENCE, eventually, repository},
+    site::{PATIENCE, eventually, has_row, repository},
 };
 
 /// So many new phones check in with these `limits`. Each ignored six warnings, and reported two.
@@ -121,6 +121,7 @@ async fn a_rare_action_is_counted_in_full_and_the_first_such_job_brings_one_that
     let report = in_every_form(&stage, Slots::starting(START, 24)).await;
     // A phone that kept its busiest cohort would never name the second, and one with a cap of 3 would halve the first.
     assert_eq!(report.rows.len(), 2);
+    allows_for_all(&stage, &report, PHONES).await;
     let uncut = without_noise_in_cut(&stage, &report).await;
     // Within one standard deviation, `cut` adds nothing. Beyond it, a row allows four caps of 24 for each of at most both rows'
     // cut uploads, and half as many again.
@@ -136,6 +137,27 @@ async fn a_rare_action_is_counted_in_full_and_the_first_such_job_brings_one_that
         let (least, counted) = (report.answered.unwrap().low, (value + margin + for_cut) as f64);
         assert!(least > 0.5 && !report.rows[at].lacks.contains(&Lack::Phones), "{report:?}");
         assert!(high as f64 <= counted / least + 2.0 * counted.sqrt() + 1.0, "{report:?}");
+    }
+}
+
+/// Checks that the share that answered is a measuring job's count as a share of `all` the uploads, and that every count's upper
+/// end allows for the rest.
+async fn allows_for_all(stage: &Stage, report: &ReleaseReport, all: usize) {
+    let (least, all, mut counted) = (report.answered.unwrap().low, all as f64, Vec::new());
+    for name in ["coverage", "respondents-1d"] {
+        let release = persist(async || stage.api.release(name, report.slots).await).await;
+        let row = release.totals.first().or(release.rows.first());
+        // Coverage counts the apps with another schema too, which are noise here.
+        let others = release.columns.iter().position(|it| it.name == "other_schema");
+        counted.extend(row.map(|row| {
+            let others = others.map_or(query::Interval::exactly(0.0), |at| row.estimates[at].interval());
+            let count = row.estimates[0].interval().minus(others);
+            all.min(count.value) - (count.value - count.low)
+        }));
+    }
+    assert!(counted.iter().any(|it| (least * all - it).abs() <= 2.0), "{counted:?}, {report:?}");
+    for count in report.rows.iter().map(|row| row.estimates[1]) {
+        assert!(count.high as f64 >= count.value as f64 / least, "{report:?}");
     }
 }
 
@@ -190,6 +212,7 @@ async fn phones_of_release_0_1_skip_such_a_job_and_are_the_share_that_cannot_ans
     let slots = Slots::starting(START, 24);
     let report = in_every_form(&stage, slots).await;
     assert!(report.answered.unwrap().low < NEW as f64 / (NEW + OLD) as f64, "{report:?}");
+    allows_for_all(&stage, &report, NEW + OLD).await;
     // Noise hides so few old phones from the share, but they must be among the uploads that it is a share of.
     let answers = persist(async || stage.api.release("coverage", slots).await).await.totals[0].estimates[0];
     let all = (NEW + OLD) as f64;
@@ -269,7 +292,9 @@ async fn counts_are_partial_until_nearly_all_phones_answer_and_releases_add_up()
     );
 
     let table = stage.site.ok("release sum did --by platform");
-    assert!(table.contains("1280 (1037 to 1756)") && table.contains("sum of 2 release(s)"), "{table}");
+    // A ninth of the check-ins did not answer, so the upper ends reach 180 and 1,440.
+    let row = "ios 160 (160 to 189) 1280 (1037 to 1756)";
+    assert!(has_row(&table, row) && table.contains("sum of 2 release(s)"), "{table}");
     let whole: ReleaseReport =
         serde_json::from_str(&stage.site.ok("release sum did --from 2030-01-02 --json")).unwrap();
     assert_eq!(whole.rows, reports[1].rows);

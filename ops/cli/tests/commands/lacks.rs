@@ -297,16 +297,34 @@ async fn the_day_after_a_loss_is_not_after_an_outage() {
     assert_eq!(after.caveats, [Caveat::Bounded]);
 }
 
+/// The schema gains a score and a platform between two days, and no app is updated.
 #[tokio::test(flavor = "multi_thread")]
-async fn apps_with_a_jobs_own_schema_are_older_once_it_has_grown() {
+async fn a_schema_that_grows_marks_the_later_releases_of_the_jobs_that_read_what_grew() {
     let stage = start().await;
-    let job = create(&stage, "n", "days = 1", "COUNTIF(score < 7) / COUNT(*) FROM warnings").await;
+    create(&stage, "scores", "days = 2", "COUNTIF(score < 7) / COUNT(*) FROM warnings").await;
+    create(&stage, "platforms", "days = 2", "platform, COUNT(*) FROM warnings GROUP BY 1").await;
+    let job = create(&stage, "regions", "days = 2", "region, COUNT(*) FROM warnings GROUP BY 1").await;
+    let names = ["scores", "platforms", "regions"];
     check_in(&stage, START.plus(12), job, Limits::for_tests(), "ios", &[1; 3]).await;
-    settle(&stage, START.plus(24), &["coverage", "n"]).await;
-    assert_eq!(read(&stage, "get n").caveats, []);
-    fs::write(stage.site.path("grown.toml"), Schema::EXAMPLE.replace("from = 5\n", "from = 4\n")).unwrap();
+    settle(&stage, START.plus(24), &names).await;
+    let grown =
+        Schema::EXAMPLE.replace("from = 5\n", "from = 4\n").replace(r#""ios"]"#, r#""ios", "other"]"#);
+    fs::write(stage.site.path("grown.toml"), grown).unwrap();
     eventually(|| stage.site.run("schema apply grown.toml"));
-    assert_eq!(read(&stage, "get n").caveats, [Caveat::OlderApps]);
+    check_in(&stage, START.plus(36), job, Limits::for_tests(), "ios", &[1; 3]).await;
+    settle(&stage, START.plus(48), &names).await;
+
+    let unlisted = vec![Caveat::Unlisted { column: "platform".into() }];
+    let later = [vec![Caveat::OlderApps], [vec![Caveat::OlderApps], unlisted].concat(), vec![]];
+    for (name, later) in names.into_iter().zip(later) {
+        for (number, caveats) in [(1, vec![]), (2, later)] {
+            let report = read(&stage, &format!("get {name} {number}"));
+            assert_eq!(report.caveats, caveats, "{name} {number}");
+            let is_same =
+                async || stage.api.release(name, report.slots).await.ok().filter(|it| *it == report);
+            persist(async || is_same().await.ok_or("a front gives other caveats")).await;
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -109,7 +109,7 @@ async fn an72_a_release_of_six_hours_goes_by_the_phones_of_those_hours() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an80_a_release_is_unmeasured_before_its_respondents_are_counted() {
+async fn an80_no_release_is_whole_before_its_respondents_are_counted() {
     let stage = start().await;
     let plain = create(&stage, "plain", "days = 3", LOW_SCORES).await;
     check_in(&stage, 12, plain, &[App::Own, App::Own]).await;
@@ -123,9 +123,11 @@ async fn an80_a_release_is_unmeasured_before_its_respondents_are_counted() {
     check_in(&stage, 55, job, &[App::Own, App::Own]).await;
     settle(&stage, START.plus(60), &["six"]).await;
     let [early, late] = ["get six 1", "get six 5"].map(|it| read(&stage, it));
-    assert_eq!([answered(&early), answered(&late)], [whole(3), whole(6)]);
+    // Its own day's coverage shows that half have another schema, which may be a newer one.
+    assert_eq!([answered(&early), answered(&late)], [(3, [0.5, 1.0], false), whole(6)]);
+    assert!(early.rows[0].estimates[1].high >= 6, "{early:?}");
     assert_eq!(early.size_of(&Caveat::Unmeasured), Some(1.0));
-    assert_eq!([early.caveats, late.caveats], [vec![Caveat::Unmeasured], vec![]]);
+    assert_eq!([early.caveats, late.caveats], [vec![Caveat::OlderApps, Caveat::Unmeasured], vec![]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

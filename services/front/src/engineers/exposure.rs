@@ -46,6 +46,8 @@ pub(super) struct Days {
     lagging: f64,
     /// Up to so many of the check-ins behind them are in no release that measures time.
     unseen: f64,
+    /// So many of the most are of phones that are not shown to have answered.
+    in_doubt: f64,
 }
 
 /// The phone-days that a row's counts are from.
@@ -98,6 +100,11 @@ impl Measurement {
         self.day.as_deref().filter(|it| it.slots == self.slots)
     }
 
+    /// Whether the job's own roll has counted all of these hours.
+    pub(super) fn has_roll(&self) -> bool {
+        self.rolled(None).measured == self.answers.check_ins()
+    }
+
     /// Those of the one day that was `days_ago`, in a `region` or in the whole fleet.
     pub(super) fn of_day(&self, region: Option<&Value>, days_ago: u32, awaits_actions: bool) -> Days {
         let measured = self.coverage().and_then(|day| {
@@ -107,7 +114,11 @@ impl Measurement {
         measured.unwrap_or_else(|| {
             let most = self.most_check_ins(region);
             let likely = if days_ago == 1 { most.value } else { 0.0 };
-            Days { bounds: Bounds { least: exactly(0.0), likely, most }, lagging: 0.0, unseen: most.value }
+            Days {
+                bounds: Bounds { least: exactly(0.0), likely, most },
+                unseen: most.value,
+                ..Days::default()
+            }
         })
     }
 
@@ -123,7 +134,7 @@ impl Measurement {
             let absent = (fleet.measured as f64 / fleet.uploads.value.max(1.0) - 1.0).max(0.0);
             let lagging = f64::from(self.may_lag) * absent * days.value.max(0.0);
             let unseen = unseen.interval().high.min(self.most_check_ins(region).interval().high);
-            (Days { bounds: Bounds::at(days), lagging, unseen }, measured)
+            (Days { bounds: Bounds::at(days), lagging, unseen, in_doubt: 0.0 }, measured)
         })
     }
 
@@ -162,7 +173,7 @@ impl Measurement {
         let without = day.most_without_schema(row, self.demands.schema).zip(counted(day, row));
         let lagging = (1.0 - bounds.most.value).min(without.map_or(1.0, |(it, all)| it.value / all.value));
         let lagging = if self.may_lag && row == region { lagging.max(0.0) } else { 0.0 };
-        Some((Days { bounds, lagging, unseen: 0.0 }, row))
+        Some((Days { bounds, lagging, unseen: 0.0, in_doubt: bounds.most.value - bounds.least.value }, row))
     }
 
     /// The share that answered, of the check-ins that coverage counts in a `region` or in the whole fleet.
@@ -221,13 +232,14 @@ impl Days {
             bounds: self.bounds.plus(other.bounds),
             lagging: self.lagging + other.lagging,
             unseen: self.unseen + other.unseen,
+            in_doubt: self.in_doubt + other.in_doubt,
         }
     }
 
     /// `None` if more of them are guessed than measured.
     pub fn finish(self) -> Option<PhoneDays> {
-        let Bounds { least, likely, most } = self.bounds;
-        let is_only_most = most.value > 0.0 && is_too_few(least.value / most.value);
+        let Bounds { likely, most, .. } = self.bounds;
+        let is_only_most = most.value > 0.0 && is_too_few(1.0 - self.in_doubt / most.value);
         let interval = if is_only_most { most.interval() } else { self.bounds.interval() };
         let is_measured = self.unseen == 0.0 || 2.0 * self.unseen <= likely;
         is_measured.then_some(PhoneDays { interval, lagging: self.lagging, is_only_most })
@@ -242,7 +254,8 @@ impl Days {
 
     /// This share of a `whole`.
     fn of(self, whole: Total) -> Self {
-        Self { bounds: self.bounds.of(whole), lagging: self.lagging * whole.value.max(0.0), ..self }
+        let (lagging, in_doubt) = (self.lagging * whole.value.max(0.0), self.in_doubt * whole.value);
+        Self { bounds: self.bounds.of(whole), lagging, in_doubt, ..self }
     }
 }
 

@@ -46,12 +46,13 @@ impl Schemas {
         Caveat::depends_on_schema(job) && (least_schema.is_some() || schema_size != Some(self.present.size()))
     }
 
-    /// The one that was in force when the release of `job` over `slots` was charged.
+    /// The one that was in force when the release of `job` over `slots` was charged. The configuration can be ahead of the
+    /// `catalog`.
     pub(super) fn at(&self, catalog: &Catalog, job: &CheckedJob, slots: Slots) -> &Schema {
         let entry = catalog.jobs().get(&job.id()).and_then(|it| it.releases.get(&slots));
         let charged = entry.and_then(|it| catalog.index_of(&Entry::Release(*it).id()));
-        let in_force =
-            charged.and_then(|at| self.earlier.iter().find(|it| catalog.index_of(&it.1) > Some(at)));
+        let in_force = charged
+            .and_then(|at| self.earlier.iter().find(|it| catalog.index_of(&it.1).is_none_or(|it| it > at)));
         in_force.map_or(&self.present, |it| &it.0)
     }
 

@@ -35,6 +35,7 @@ pub(super) async fn text(State(shared): State<Shared>) -> impl IntoResponse {
 }
 
 pub(super) async fn earlier(State(shared): State<Shared>) -> Result<Json<Vec<EarlierSchema>>, Problem> {
+    timeout(CATCH_UP_TIMEOUT, shared.tokens.catch_up()).await.ok();
     Ok(Json(shared.earlier().await?.texts.to_vec()))
 }
 

@@ -236,8 +236,8 @@ fn unmarked_intervals_and_lower_bounds_hold_on_any_fleet() {
         );
         failed.extend((held < BAR).then_some(kind));
     }
-    // No single release lacks anything that its rates are divided by.
-    assert!(failed.is_empty() && verdicts.0.len() == 4 * 8 - 2, "{failed:?}");
+    // No single release has a rate of the rest.
+    assert!(failed.is_empty() && verdicts.0.len() == 4 * 8 - 1, "{failed:?}");
     // Marks on everything would be true too.
     for form in ["releases", "sums", "days"] {
         let [whole, marked] = ["count", "at least a count"]

@@ -83,7 +83,7 @@ fn check_drawn_fleets(what: &str, absent: impl Fn(Crowd) -> Crowd) {
             let events = |phones: u64| (phones * warned / 100) as f64;
             // The rows that have the absent are few, so the others would hide their misses.
             let mut claim = |kind, is_true| claim((kind, at == region), is_true);
-            assert!(!count.at_least, "{row:?}");
+            assert!(!row.lacks.contains(&Lack::Phones), "{row:?}");
             claim("counts", has(count.interval(), events(answered)));
             if is_counted {
                 claim("whole counts", has(count.interval(), events(all)));
@@ -94,8 +94,7 @@ fn check_drawn_fleets(what: &str, absent: impl Fn(Crowd) -> Crowd) {
             }
             row.phone_days.into_iter().for_each(|it| claim("phone-days", has(it, answered as f64)));
             let rate = row.rates.first().filter(|_| what != CHECK_INS);
-            rate.into_iter()
-                .for_each(|it| claim("rates", !it.at_least && has(it.interval, 10.0 * warned as f64)));
+            rate.into_iter().for_each(|it| claim("rates", has(it.interval, 10.0 * warned as f64)));
         }
     }
     let held = |found: &[bool]| found.iter().filter(|it| **it).count() as f64 / found.len() as f64;
