@@ -393,6 +393,26 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /api/earlier-schemas:
+    get:
+      operationId: listEarlierSchemas
+      summary: The schemas before the present one, oldest first
+      responses:
+        "200":
+          description: The oldest of very many are left out
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [text, replaced_by]
+                  properties:
+                    text: { type: string, description: In TOML }
+                    replaced_by: { $ref: "#/components/schemas/Hash", description: The id of the log's entry that replaced it }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /api/sql/plan:
     post:
       operationId: planSqlJob
@@ -772,9 +792,9 @@ components:
           properties:
             check_ins: { $ref: "#/components/schemas/U64", description: All the uploads of its hours }
             check_ins_before: { $ref: "#/components/schemas/U64", description: Those of the same hours one period of whole days earlier }
-            phone_days: { $ref: "#/components/schemas/Measured", description: The time that the uploads of phones that can answer cover }
+            phone_days: { $ref: "#/components/schemas/Measured", description: The time that the uploads of the phones that answered cover }
             denominator: { enum: [check_ins, phone_days], description: What each row's `base` counts }
-            has_schema: { $ref: "#/components/schemas/Measured", description: The share of those phones whose app has the job's schema }
+            has_schema: { $ref: "#/components/schemas/Measured", description: The share of phones whose app has all that the job reads }
             check_ins_unmeasured: { $ref: "#/components/schemas/U64", description: Those of the hours whose share that answered was not measured }
             hours_unverified: { $ref: "#/components/schemas/U32", description: Those that have the caveat `unverified` }
             extra_hours: { type: number, description: "After an outage, by how many hours each upload holds more time than usual. Otherwise 0" }
@@ -880,7 +900,8 @@ components:
                 high: { $ref: "#/components/schemas/I64" }
                 at_least: { type: boolean, description: Whether the count is only a lower bound }
           partial: { type: boolean, description: "True if the phones that did not answer would add much to the row, beside its noise. Otherwise absent" }
-          phone_days: { $ref: "#/components/schemas/Measured", description: "Those of the row's own region. Absent if it has none, or they are not measured" }
+          answered: { $ref: "#/components/schemas/Measured", description: "The share of the check-ins of the row's region that answered. Absent unless something sets it apart from the fleet's" }
+          phone_days: { $ref: "#/components/schemas/Measured", description: "Those of the phones that answered in the row's own region. Absent if it has none, or they are not measured" }
           divisor: { $ref: "#/components/schemas/Measured", description: How many of the release's `per` the row is from }
           rates:
             type: array

@@ -3,7 +3,7 @@
 //! An app that cannot record a column or a value would add to the denominator of its rate, and never to the numerator. So would the
 //! rows that it leaves to its update, and therefore the state keeps the outlines of the last few schemas.
 
-use protocol::CheckedJob;
+use protocol::Job;
 use question::{Expr, Question};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,13 @@ pub(crate) struct Outline {
     pub size: u32,
     /// Each table's columns, with the numbers of their first and last values.
     columns: Vec<(String, String, (i64, i64))>,
+}
+
+impl Schema {
+    /// Whether an app that ships this schema answers `job`, which asks this `question`.
+    pub fn can_answer(&self, job: &Job, question: &Question) -> bool {
+        Outline::of(self).can_answer(job, question, self)
+    }
 }
 
 impl Outline {
@@ -29,7 +36,7 @@ impl Outline {
     }
 
     /// Whether it has all that the job reads. `schema` is its own or a later one, which numbers the values alike.
-    pub fn can_answer(&self, job: &CheckedJob, question: &Question, schema: &Schema) -> bool {
+    pub fn can_answer(&self, job: &Job, question: &Question, schema: &Schema) -> bool {
         let table = &question.from;
         let mut tests = question.filter.iter().chain(question.select.values()).flat_map(Expr::nodes);
         let has_values = |(name, &(low, high)): (&String, &(i64, i64))| {

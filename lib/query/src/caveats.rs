@@ -231,7 +231,7 @@ impl Caveat {
                               allows for the others, if they are like the rest and spread like them."
                 .into(),
             Self::Unmeasured => "Unmeasured: nothing measured how many check-ins of some of these hours answered, as in a \
-                                 quiet hour. They go by the last day's share, if there is one."
+                                 quiet hour. They go by the share of their day or of the one before, if there is one."
                 .into(),
             Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and nothing measures how many do. So its \
                                 counts are lower bounds."

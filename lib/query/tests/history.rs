@@ -1,4 +1,4 @@
-//! A job needs only the first schema that has all that it reads.
+//! A job needs only the first schema whose apps answer it.
 
 use protocol::Slot;
 use query::{Schema, compile, with_least_schema};
@@ -33,17 +33,20 @@ fn needed(rest: &str, present: &Schema, earlier: &[Schema]) -> Option<i64> {
 }
 
 #[test]
-fn it_is_the_one_that_last_changed_a_table_or_a_column_which_the_job_reads() {
+fn it_is_the_one_that_brought_the_last_table_column_or_value_without_which_an_app_skips_the_job() {
     let all = schemas();
     for (rest, first) in [
         ("COUNT(*) FROM warnings", 0),
         ("theme, COUNT(*) FROM warnings GROUP BY 1", 1),
-        ("theme, COUNT(*) FROM warnings WHERE region = 'IN' GROUP BY 1", 2),
-        // Apps that lack a region answer in full for the others.
+        ("theme, COUNT(*) FROM warnings WHERE region = 'IN' GROUP BY 1", 1),
+        ("theme, COUNT(*) FROM warnings WHERE region = 'US' GROUP BY 1", 2),
         ("theme, region, COUNT(*) FROM warnings GROUP BY ALL", 1),
         ("COUNT(*) FROM taps", 3),
         ("COUNTIF(taps_seen > 0) FROM check_ins", 3),
-        ("COUNTIF(score > 7) FROM warnings", 4),
+        ("score, COUNT(*) FROM warnings GROUP BY 1", 0),
+        ("COUNTIF(score > 7) FROM warnings", 0),
+        ("COUNTIF(score > 12) FROM warnings", 4),
+        ("COUNT(*), COUNTIF(score > 7) FROM warnings", 4),
     ] {
         assert_eq!(needed(rest, &all[4], &all[..4]), Some(all[first].size()), "{rest}");
         assert_eq!(needed(rest, &all[4], &[]), Some(all[4].size()), "{rest}");

@@ -393,6 +393,9 @@ pub struct Coverage {
     /// Whether what its job reads has grown since that was made. Apps that have the job's schema then drop the newer values that it covers.
     #[serde(skip)]
     pub has_grown: bool,
+    /// Whether all that answered its job have every value that it reads, and the share that did is measured.
+    #[serde(skip)]
+    pub has_no_older_apps: bool,
     /// How many check-ins answered its job.
     #[serde(skip)]
     pub answers: Answers,

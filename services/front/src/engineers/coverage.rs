@@ -1,7 +1,7 @@
 //! What the log, the schema and the coverage job's releases add to a release. Fronts, readers and auditors all work it out here,
 //! each from releases that it has checked itself.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use protocol::{Catalog, CheckedJob, Closing, Day, Job, Release, ReleaseEntry, Slot, Slots};
 use query::{Caveat, Interval, Total, backlog, coverage, days::awaits_actions};
@@ -41,8 +41,8 @@ pub struct Logged {
     pub(super) awaits_days: bool,
     /// See [`Sources::of_earlier_terms`].
     pub(super) earlier: Vec<Option<Source>>,
-    /// The size of the newest schema that the reader knows of.
-    pub(super) newest_schema: Option<i64>,
+    /// See [`Schemas::with_all_values`].
+    pub(super) sizes: Option<RangeInclusive<i64>>,
 }
 
 impl Logged {
@@ -98,7 +98,7 @@ impl Logged {
                 false => Vec::new(),
             },
             parts,
-            newest_schema: schema.map(|it| it.size()),
+            sizes: schemas.and_then(|it| it.with_all_values(job)),
         }
     }
 
@@ -113,7 +113,7 @@ impl Logged {
 
     /// Completed from those `releases`. Counts are given by the check-in only if their phone-days will never be known.
     pub fn with(self, releases: &[Release], job: &Job) -> Context {
-        let Self { mut context, asked, parts, awaits_days, earlier, newest_schema } = self;
+        let Self { mut context, asked, parts, awaits_days, earlier, sizes } = self;
         let Some(asked) = asked else { return context };
         let skipping = |it: &Option<Source>| {
             let source = it.as_ref()?;
@@ -132,13 +132,17 @@ impl Logged {
 
         let census = |part: &Part| part.census().and_then(|it| Some((it.census(releases)?, it.uploads)));
         context.can_answer = least(parts.iter().map(|it| census(it).and_then(|it| it.0.share(it.1))));
-        let size = Notes::of(job).schema_size.map(|own| own.max(newest_schema.unwrap_or(own)));
+        let sizes = sizes.or(Notes::of(job).schema_size.map(|it| asked.demands.schema..=it));
         let has_schema = |part: &Part| match part.own.check_ins {
             0 => Some(coverage::ALL),
-            _ => (size.and_then(|size| reading.with_schema(part, size)))
+            _ => (sizes.clone().and_then(|sizes| reading.with_schema(part, sizes)))
                 .filter(|it| coverage::is_nearly_all(*it))
                 .or_else(|| census(part)?.0.share_with_schema_of(job)),
         };
+        // A roll then leaves out just the older apps, so the share that answered says how many there are.
+        let do_older_skip =
+            !coverage.has_grown && sizes.as_ref().is_some_and(|it| *it.start() <= asked.demands.schema);
+        coverage.has_no_older_apps = do_older_skip && coverage.measurements.iter().all(Measurement::has_roll);
         coverage.has_schema = coverage.has_schema.or_else(|| least(parts.iter().map(has_schema)));
 
         let is_pending = has_days && awaits_days || parts.iter().any(|it| reading.awaits(it));

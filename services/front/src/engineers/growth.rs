@@ -1,9 +1,9 @@
 //! How a deployment's schema has grown, and which of that bears on one release. No I/O.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use protocol::{Catalog, CheckedJob, Entry, Hash, Job, Slots};
-use query::{Caveat, Schema, reads_the_same};
+use query::{Caveat, Schema, coverage::REGION, reads_the_same};
 use question::Notes;
 use serde::{Deserialize, Serialize};
 
@@ -68,13 +68,23 @@ impl Schemas {
     pub(super) fn has_grown(&self, job: &Job, in_force: &Schema) -> bool {
         let size = Notes::of(job).schema_size;
         let own = self.earlier.iter().rfind(|it| Some(it.0.size()) == size);
-        Some(in_force.size()) > size && !own.is_some_and(|it| reads_the_same(job, &it.0, in_force))
+        Some(in_force.size()) > size && !own.is_some_and(|it| reads_the_same(job, [&it.0, in_force], None))
+    }
+
+    /// The sizes from the first schema that has every value which `job` reads, to the newest. Older apps may answer, and record
+    /// less. Regions are left aside, since a region's row has the phone-days of the apps that can name it.
+    pub(super) fn with_all_values(&self, job: &Job) -> Option<RangeInclusive<i64>> {
+        let size = Notes::of(job).schema_size?;
+        let all = || self.earlier.iter().map(|it| &it.0).chain([&self.present]);
+        let own = all().rfind(|it| it.size() == size);
+        let enough = all().filter(|it| own.is_some_and(|own| reads_the_same(job, [it, own], Some(REGION))));
+        Some(enough.map(Schema::size).fold(size, i64::min)..=size.max(self.present.size()))
     }
 
     /// Whether the schema that was `in_force` had grown, and never in anything that `job` reads.
     pub(super) fn has_only_grown_elsewhere(&self, job: &Job, in_force: &Schema) -> bool {
-        self.earlier
-            .first()
-            .is_some_and(|(first, _)| first.size() < in_force.size() && reads_the_same(job, first, in_force))
+        self.earlier.first().is_some_and(|(first, _)| {
+            first.size() < in_force.size() && reads_the_same(job, [first, in_force], None)
+        })
     }
 }

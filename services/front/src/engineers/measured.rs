@@ -3,7 +3,7 @@
 //! One that demands more of a phone than the job does counts the least that can have answered, and one that demands less counts
 //! the most. So a job names none of them, and any that is in the log will serve.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use privacy::METER_DAYS;
 use protocol::{Catalog, CheckedJob, Day, Job, Release, Slot, Slots};
@@ -193,11 +193,12 @@ impl Reading<'_> {
         }
     }
 
-    /// The share of the check-ins of `part` whose app has a schema from the one that is needed to this `size`, of those that
-    /// have a newer SDK. A roll cannot tell that its apps' schemas are not larger still.
-    pub fn with_schema(&self, part: &Part, size: i64) -> Option<Interval> {
+    /// The share of the check-ins of `part` whose app has a schema of one of these `sizes`, of those that have a newer SDK. A
+    /// roll cannot tell that its apps' schemas are not larger still.
+    pub fn with_schema(&self, part: &Part, sizes: RangeInclusive<i64>) -> Option<Interval> {
         let count = |it: &Source| match BySchema::of(&it.job, it.among(self.releases)?) {
-            Some(counts) => Some(counts.within(self.asked.demands.schema..=size)),
+            Some(counts) => Some(counts.within(sizes.clone())),
+            None if Demands::of_roll(&it.job)?.schema < *sizes.start() => None,
             None => it.census(self.releases)?.uploads(None),
         };
         let counts = part.own.rolls.charged.iter().map(count).collect::<Option<Vec<_>>>()?;

@@ -329,13 +329,7 @@ impl ReleaseReport {
         if !self.coverage.has_grown && self.coverage.has_schema.is_some_and(coverage::is_nearly_all) {
             self.caveats.retain(|it| ![Caveat::OlderApps, Caveat::MayBeOutgrown].contains(it));
         }
-        // A roll leaves out the older apps, so the share that answered says how many there are.
-        let parts = &self.coverage.measurements;
-        if !self.coverage.has_grown
-            && !parts.is_empty()
-            && parts.iter().all(|it| it.has_roll())
-            && self.answered.is_some()
-        {
+        if self.coverage.has_no_older_apps {
             self.caveats.retain(|it| *it != Caveat::OlderApps);
         }
     }
