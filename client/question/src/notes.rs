@@ -41,7 +41,7 @@ pub struct Notes {
     /// The size of the schema that the job was made for, if old apps or SDKs can keep rows from a count that is otherwise whole.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub schema_size: Option<i64>,
-    /// The size of the deployment's first schema that has all that the job reads, if that one is smaller.
+    /// The size of the deployment's first schema whose apps answer the job, if that one is smaller.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub least_schema: Option<i64>,
     /// Numbers that are worked out from a cohort's noisy counters. They cost no further privacy.
