@@ -3,7 +3,7 @@
 ## The problem
 The share that answered, rolls, named denominators and integers beyond their range were new, and only their authors' inputs had met them. So we read the manual as an analyst would, and tried to get a wrong number, a missing mark or a false one.
 The programs were debug builds of `27793497`. Each figure is from one run. Causes come from reading the code, and no fix was tried.
-The known issues list findings 1 to 4 as AN90 to AN93, 5 and 6 as AN94, and the false marks as AN95. None has a test yet.
+Findings 1 to 4 were listed as AN90 to AN93, 5 and 6 as AN94, and the false marks as AN95. All but the third were mended with [the share of a region](the-share-of-a-region.md).
 
 ## What was tried
 | | |

@@ -66,6 +66,8 @@ The three fleets above, on nodes, with real uploads:
 - **A lost hour** has no count of uploads in the log, and passed for an outage, so the next day had the caveat `after_outage`. It now counts with the median of that hour in the week before. The first fix passed on Raft and failed on nodes, which log a wiped key's losses one slot at a time while later days are released. So the open slots after a lost one count as lost too.
 
 ## What is given up
+[Regions have since gained shares of their own](the-share-of-a-region.md), for the phones that `coverage` counts.
+
 **No share can see absent phones that are all in one row.** If a third of one small region skips a job, the fleet's share hardly moves, and that region's count is a third short with no mark. A model of the design found 4% of that region's intervals to hold the whole count. The earlier rule did mark it, as it marked everything.
 So a result promises only the numbers of the phones that answered, and a region's row has its own phone-days beside it, which fall with the count. `fleets::unmarked_intervals_…` puts all the absent in one cohort, and judged each number by the whole fleet. It now judges by those that answered.
 

@@ -70,3 +70,4 @@ Each was compared with `259f7c71`, or with its first port at `e2b93175`.
 | `defaults` | **No** | The test of version 0.1's phones demanded a mark. It now demands only a low end under the true share, which 0 would meet. The sum no longer checks its row's name or its uploads |
 
 The three that are less strict follow [a promise that was narrowed on purpose](the-share-that-answered.md#what-is-given-up). They test the new promise fairly, but they are no evidence for the old one.
+They were tightened again with [the share of a region](the-share-of-a-region.md#results). `an80_` demands an upper end that reaches the truth, and `defaults` demands the exact share and the whole row.

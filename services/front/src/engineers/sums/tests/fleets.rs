@@ -238,12 +238,12 @@ fn unmarked_intervals_and_lower_bounds_hold_on_any_fleet() {
     }
     // No single release has a rate of the rest.
     assert!(failed.is_empty() && verdicts.0.len() == 4 * 8 - 1, "{failed:?}");
-    // Marks on everything would be true too.
-    for form in ["releases", "sums", "days"] {
+    // Marks on everything would be true too, and marks on nothing would leave them untested. One release lacks less than a sum.
+    for (form, one_in) in [("releases", 25.0), ("sums", 8.0), ("days", 8.0)] {
         let [whole, marked] = ["count", "at least a count"]
             .map(|claim| verdicts.0[&(form.into(), claim)].values().map(|it| it[0]).sum::<f64>());
         assert!(
-            whole >= (whole + marked) / 3.0 && marked >= (whole + marked) / 8.0,
+            whole >= (whole + marked) / 3.0 && marked >= (whole + marked) / one_in,
             "{form}: {whole} and {marked}"
         );
     }
