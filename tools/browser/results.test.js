@@ -106,7 +106,7 @@ browse("the command that Transparency gives passes an honest log", async (page) 
   execFileSync("sh", ["-c", command], { cwd: `${TALLY_DIR}/public`, env: { PATH: `${dirname(TALLY)}:${PATH}` } });
 });
 
-browse("once the schema has grown, the page marks the sums and the jobs that lack its values, and no others", async (page) => {
+browse("once the schema has grown, the page marks the jobs whose ranges it has outgrown, and no earlier sum for its new values", async (page) => {
   const isMarked = async (job, choices) => {
     await open(page, job, choices);
     return (await page.locator(".legend").textContent()).includes("outgrown");
@@ -118,8 +118,7 @@ browse("once the schema has grown, the page marks the sums and the jobs that lac
   const file = `${dirname(TALLY_DIR)}/grown.toml`;
   await writeFile(file, tally("schema", "show").replace('"android", "ios"', '"android", "ios", "web"').replace("from = 5\n", "from = 4\n"));
   tally("schema", "apply", file);
-  assert.equal(await isMarked("rates"), true);
-  for (const [job, choices] of [["rates", { "where.platform": "ios" }], ["rollup"], ["top"]]) assert.equal(await isMarked(job, choices), false, job);
+  assert.equal(await isMarked("rates"), false);
   await open(page, "scores");
   await see(page.locator(".legend"), "score outgrown");
   await see(page, "made when score ran from 5 to 9");

@@ -111,6 +111,14 @@ async fn the_chart_the_tables_the_csv_and_the_command_agree_under_every_filter()
     browse("agreement.test.js", ("JOBS", &*names));
     in_a_browser("results.test.js", &settings);
 
+    // That has made the schema grow.
+    check_in(&stage, START.plus(3), &CROWDS).await;
+    stage.advance_to(START.plus(5)).await;
+    for (name, _) in JOBS {
+        stage.site.ok(&format!("release get {name} 4 --wait"));
+    }
+    in_a_browser("grown.test.js", &settings);
+
     stage.advance_to(START.plus(24)).await;
     wait_until_offered(&stage.site, days).await;
     check_in(&stage, START.plus(24), &OTHERS).await;

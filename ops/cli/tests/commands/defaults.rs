@@ -293,7 +293,7 @@ async fn counts_are_partial_until_nearly_all_phones_answer_and_releases_add_up()
 
     let table = stage.site.ok("release sum did --by platform");
     // A ninth of the check-ins did not answer, so the upper ends reach 180 and 1,440.
-    let row = "ios 160 (160 to 189) 1280 (1037 to 1756)";
+    let row = "ios at least 160 (160 to 189) at least 1280 (1037 to 1756) unknown 88.9% answered";
     assert!(has_row(&table, row) && table.contains("sum of 2 release(s)"), "{table}");
     let whole: ReleaseReport =
         serde_json::from_str(&stage.site.ok("release sum did --from 2030-01-02 --json")).unwrap();

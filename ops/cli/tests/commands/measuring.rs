@@ -126,13 +126,15 @@ async fn create(stage: &Stage, name: &str, options: &str, rest: &str) -> Job {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_job_needs_only_the_first_schema_that_has_all_that_it_reads() {
+async fn a_job_needs_only_the_first_schema_whose_apps_answer_it() {
     let stage = Stage::start(Options::default()).await;
     let with_theme = format!("{}{THEME}", Schema::EXAMPLE);
     apply(&stage, &with_theme).await;
-    apply(&stage, &with_theme.replace("to = 64", "to = 74")).await;
-    for (column, growth) in [("platform", 0), ("theme", 3), ("app_version", 13)] {
-        let rest = format!("{column}, COUNT(*) FROM warnings GROUP BY 1");
+    apply(&stage, &with_theme.replace("to = 64", "to = 74").replace("from = 5\n", "from = 4\n")).await;
+    let cases =
+        [("platform", "", 0), ("theme", "", 3), ("app_version", "", 0), ("sender", "WHERE score = 4", 14)];
+    for (column, filter, growth) in cases {
+        let rest = format!("{column}, COUNT(*) FROM warnings {filter} GROUP BY 1");
         let job = create(&stage, column, "", &rest).await;
         assert_eq!(Notes::of(&job).needed_schema(), Some(schema().size() + growth), "{column}");
         assert_eq!(create(&stage, column, "", &rest).await, job);
