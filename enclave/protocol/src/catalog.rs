@@ -60,7 +60,8 @@ struct LoggedKey {
     /// The ids of its entries, in the order logged.
     entries: Vec<Hash>,
     key: Arc<CheckedKey>,
-    closings: BTreeMap<Slot, Closing>,
+    /// Each with the index of the slot's first close.
+    closings: BTreeMap<Slot, (Closing, u64)>,
 }
 
 /// Why an entry has no effect.
@@ -249,7 +250,12 @@ impl Catalog {
 
     /// How `key` closed `slot`, if it has.
     pub fn closing(&self, key: &PublicKey, slot: Slot) -> Option<Closing> {
-        self.keys.get(key)?.closings.get(&slot).copied()
+        self.keys.get(key)?.closings.get(&slot).map(|it| it.0)
+    }
+
+    /// The index of the entry that first closed that slot.
+    pub fn closed_at(&self, key: &PublicKey, slot: Slot) -> Option<u64> {
+        self.keys.get(key)?.closings.get(&slot).map(|it| it.1)
     }
 
     /// Each slot up to `last` that had uploads, latest first, with their number by the log's first `size` entries.
@@ -258,11 +264,6 @@ impl Catalog {
             let logged = closes.iter().filter(|(index, _)| *index < size).map(|(_, uploads)| *uploads);
             Some((*slot, logged.reduce(u64::saturating_add)?))
         })
-    }
-
-    /// Each slot from `first` on that had uploads, in order, with the index of the first close that froze some.
-    pub fn first_closes(&self, first: Slot) -> impl DoubleEndedIterator<Item = (Slot, u64)> {
-        self.uploads.range(first..).map(|(slot, closes)| (*slot, closes[0].0))
     }
 
     /// The offer `id`.
@@ -307,7 +308,7 @@ impl Catalog {
         // Phones may have sealed to it under the floor of an earlier build, and its releases must still sum it.
         let key = Arc::new(key.check_against(&Requirements::ANY_FIRMWARE, &self.trust, certificate)?);
         let first = LoggedKey { entries: Vec::new(), key: key.clone(), closings: BTreeMap::new() };
-        // Each replica's chip quotes a key differently, so one key can have several entries. It is still one key.
+        // Each node's chip quotes a key differently, so one key can have several entries. It is still one key.
         let logged = self.keys.entry(key.public).or_insert(first);
         if **logged.key != **key || logged.key.build() != key.build() {
             return Err(Ignored::Conflict("the key was logged before with other terms"));
@@ -339,7 +340,7 @@ impl Catalog {
             {
                 self.uploads.entry(slot).or_default().push((index, uploads));
             }
-            let closing = logged.closings.entry(slot).or_insert(close.closing);
+            let (closing, _) = logged.closings.entry(slot).or_insert((close.closing, index));
             if close.closing == Closing::Lost {
                 *closing = Closing::Lost;
             }

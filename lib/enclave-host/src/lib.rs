@@ -1,4 +1,4 @@
-//! What every host does for an aggregator's enclave, which has no network, disk or clock of its own.
+//! What a node does as the host of an enclave, which has no network, disk or clock of its own.
 //!
 //! A host sees no phone's counts, and nothing here protects privacy.
 
@@ -6,6 +6,7 @@ mod enclave;
 mod endorsements;
 mod inquiries;
 mod keyring;
+mod lists;
 pub mod peers;
 pub mod preparing;
 mod rounds;
@@ -15,6 +16,7 @@ pub use enclave::{Call, Enclave, Step, is_refusal, is_unknown_request, out_of_tu
 pub use endorsements::Chip;
 pub use inquiries::{Archive, Inquiries};
 pub use keyring::{KeyName, KeyringFile};
+pub use lists::{Lists, Pages};
 pub use rounds::{Rounds, read_batch};
 pub use shard_state::{Checkpoint, ShardState};
 
