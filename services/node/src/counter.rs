@@ -5,7 +5,6 @@
 
 mod agenda;
 mod cache;
-mod chain;
 mod checkpoints;
 mod count;
 pub(crate) mod files;
@@ -24,6 +23,7 @@ mod report;
 mod retention;
 mod second_uploads;
 mod stores;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -41,7 +41,7 @@ use bytes::Bytes;
 use enclave_host::ShardState;
 use protocol::{GroupId, Hash, PublicKey, ReleaseEntry, Slot};
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Notify, Semaphore, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -68,6 +68,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct Counter {
     agenda: watch::Sender<Arc<Agenda>>,
     turns: Turns,
+    /// A slot has been found to be stuck.
+    replan: Notify,
     /// The charged releases whose numbers the ledger lacked when it was last asked.
     unstored: Mutex<BTreeMap<Hash, ReleaseEntry>>,
     roots: Mutex<BTreeMap<RootName, Arc<Root>>>,
@@ -75,12 +77,14 @@ pub(crate) struct Counter {
     states: Cache<Arc<ShardState>, 8>,
     /// Pages of digests.
     pages: Cache<Bytes, 64>,
-    /// The node whose store last had what was looked for.
+    /// The other node whose store last had what was looked for.
     last_source: AtomicU32,
     /// The address that last gave each group's partial.
     preferred: Mutex<BTreeMap<GroupId, String>>,
     // These bound memory and disk, and leave cores for receipts.
     counts: Semaphore,
+    /// Apart, so that no release waits for a slot that is not finished.
+    early_counts: Semaphore,
     drafts: Semaphore,
     sorts: Semaphore,
     publications: Semaphore,
@@ -90,6 +94,7 @@ pub(crate) struct Counter {
     is_refilled: AtomicBool,
     refill_failure: Mutex<Option<String>>,
     copies: AtomicU64,
+    counted_early: AtomicU64,
     second_uploads: SecondUploads,
     free_bytes: AtomicU64,
 }
@@ -99,6 +104,7 @@ impl Default for Counter {
         Self {
             agenda: watch::Sender::default(),
             turns: Turns::default(),
+            replan: Notify::new(),
             unstored: Mutex::default(),
             roots: Mutex::default(),
             states: Cache::default(),
@@ -106,6 +112,7 @@ impl Default for Counter {
             last_source: AtomicU32::default(),
             preferred: Mutex::default(),
             counts: Semaphore::new(2),
+            early_counts: Semaphore::new(2),
             drafts: Semaphore::new(4),
             sorts: Semaphore::new(1),
             publications: Semaphore::new(8),
@@ -114,6 +121,7 @@ impl Default for Counter {
             is_refilled: AtomicBool::default(),
             refill_failure: Mutex::default(),
             copies: AtomicU64::default(),
+            counted_early: AtomicU64::default(),
             second_uploads: SecondUploads::default(),
             free_bytes: AtomicU64::new(u64::MAX),
         }
@@ -154,9 +162,9 @@ async fn keep_planning(node: &Arc<Node>) {
     loop {
         let (last, current) = (counter.agenda(), configuration.borrow_and_update().clone());
         let (agenda, planned_at) = {
-            let log = log.borrow();
+            let (stuck, log) = (counter.turns.stuck(), log.borrow());
             counter.second_uploads.settle(&log.catalog);
-            (Arc::new(last.next(&log.catalog, &log.segments, &current)), place(&log))
+            (Arc::new(last.next(&log.catalog, &log.segments, &current, &stuck)), place(&log))
         };
         counter.agenda.send_replace(agenda.clone());
         start_tasks(node);
@@ -171,6 +179,7 @@ async fn keep_planning(node: &Arc<Node>) {
             _ = async { log.wait_for(|log| place(log) != planned_at).await.is_ok() } => {}
             _ = configuration.changed() => {}
             _ = is_copy.changed() => {}
+            () = counter.replan.notified() => {}
         }
     }
 }
