@@ -126,13 +126,15 @@ async fn create(stage: &Stage, name: &str, options: &str, rest: &str) -> Job {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_job_needs_only_the_first_schema_that_has_all_that_it_reads() {
+async fn a_job_needs_only_the_first_schema_whose_apps_answer_it() {
     let stage = Stage::start(Options::default()).await;
     let with_theme = format!("{}{THEME}", Schema::EXAMPLE);
     apply(&stage, &with_theme).await;
-    apply(&stage, &with_theme.replace("to = 64", "to = 74")).await;
-    for (column, growth) in [("platform", 0), ("theme", 3), ("app_version", 13)] {
-        let rest = format!("{column}, COUNT(*) FROM warnings GROUP BY 1");
+    apply(&stage, &with_theme.replace("to = 64", "to = 74").replace("from = 5\n", "from = 4\n")).await;
+    let cases =
+        [("platform", "", 0), ("theme", "", 3), ("app_version", "", 0), ("sender", "WHERE score = 4", 14)];
+    for (column, filter, growth) in cases {
+        let rest = format!("{column}, COUNT(*) FROM warnings {filter} GROUP BY 1");
         let job = create(&stage, column, "", &rest).await;
         assert_eq!(Notes::of(&job).needed_schema(), Some(schema().size() + growth), "{column}");
         assert_eq!(create(&stage, column, "", &rest).await, job);
@@ -174,9 +176,7 @@ async fn a_front_that_starts_gives_running_jobs_their_rolls_but_none_that_was_re
         }
         let name = format!("respondents-{hours}h");
         let roll = persist(async || stage.api.job(&name).await).await.job;
-        assert!(
-            Class::of(&job, &schema(), 0).unwrap().is_counted_by(&roll) && roll.slots.start == START.plus(24)
-        );
+        assert!(Class::of(&job, &schema(), 0)[0].is_counted_by(&roll) && roll.slots.start == START.plus(24));
         eventually(|| stage.site.run(&format!("job retire {name}")));
     }
     let all = persist(async || stage.api.jobs().await).await;
@@ -193,8 +193,9 @@ async fn a_roll_gives_a_short_release_the_share_and_the_time_of_the_very_phones_
             "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) region, {counts} FROM warnings GROUP BY 1"
         );
         let job = query::compile(name, &sql, &schema(), START).unwrap();
-        let roll = rolls::lacking(&job, START.day(), &schema(), &[]).unwrap();
-        lacks::log(&stage, Job { name: format!("roll-{name}"), ..roll }).await;
+        for (at, roll) in rolls::lacking(&job, START.day(), &schema(), &[]).into_iter().enumerate() {
+            lacks::log(&stage, Job { name: format!("roll-{name}-{at}"), ..roll }).await;
+        }
         last = Some(lacks::log(&stage, job).await);
     }
     // Each has run for twelve hours, and only iPhones name domains.
@@ -207,6 +208,6 @@ async fn a_roll_gives_a_short_release_the_share_and_the_time_of_the_very_phones_
         let report = lacks::read(&stage, &format!("get {name} 3"));
         assert_eq!(lacks::answered(&report), (phones as i64, [phones / 8.0; 2], phones < 8.0), "{name}");
         let phone_days = report.rows[0].divisor.map(|it| it.value);
-        assert_eq!(phone_days, (name == "all").then_some(phones / 2.0), "{report:?}");
+        assert_eq!(phone_days, Some(phones / 2.0), "{report:?}");
     }
 }
