@@ -3,9 +3,10 @@
 **Decision.** A machine may name its region. That is used to refuse a placement that one region's loss would stop, and to keep a relay's uploads in its region. Nothing else knows of regions.
 
 ## The problem
-400 million phones are to be served from three regions, 70 ms apart, of which any one may be lost. The core needs nothing new for that, but three things stood in the way.
+400 million phones are to be served from three regions, 70 ms apart, of which any one may be lost. The core needs nothing new for that, but four things stood in the way.
 - Nothing stopped an operator from putting two of four keepers in one region. With three regions and no fourth site he must, and that region's loss stops every receipt. Our own `three-sites` workload did so.
-- Every relay sent a shard's bundles to the same front. For two regions of three, that is one more round trip.
+- Every relay sent a shard's bundles to the same front. [On 31 machines](where-the-time-goes.md) it took 99% of the uploads, and two thirds of those crossed a region once more than they need. When pushed, it refused 1.39 million attempts beside two idle fronts.
+- Fronts took distance for failure. In that run 18% of uploads were saved twice across regions, against 1% at one site.
 - The SDK already dialled another relay when one took no connection. But after a refusal or a timeout it drew again among all, and so retried at the failed one a third of the time.
 
 ## Who learns of regions, and how
@@ -18,7 +19,26 @@
 
 The choice of relay depends only on chance and on what relays did, so it says nothing of what the phone counted.
 
+## Spreading over fronts
+| Option | Verdict |
+|---|---|
+| Each shard has one front of the region, as at `6e780f4e` | With one shard, one front still takes everything |
+| Each relay draws a front | Two relays and two fronts collide half the time |
+| **Bundles take turns** | Built. Each front then sends its own batches, but a node joins those into one round anyway |
+
+## Distance is not failure
+A front gave a batch to a second node 60 ms after it was overdue, and its first batch after 60 ms. Across regions a commit takes 144 ms, and a call that finds no idle connection 140 more. One such call passed the node over, and every batch on its way was then sent again.
+
+| Option | Verdict |
+|---|---|
+| Allow a multiple of the usual commit | Slow disks at one site would slow failover too, and nothing is known before the first commit |
+| **Allow two round trips to the home's farthest node**, by the reminders' times | Built. At one site nothing changes. At 70 ms a silent node costs 340 ms, where it cost 200 |
+
+A front also keeps 16 connections open to each distant node. A node's own links to stores and keepers are kept warm by its region's traffic, and by nothing else.
+
 ## The round trips
+This section and the next are from `6e780f4e`, which had a standby issuer and none of the two changes above.
+
 With sites 70 ms apart the p99 was 480 ms, against an aim of 350. **That aim is still missed.** These are counted from the code.
 
 | Step | Round trips |
