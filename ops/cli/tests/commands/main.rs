@@ -38,7 +38,6 @@ mod newcomers;
 mod operating;
 mod outages;
 mod outsiders;
-mod planning;
 mod plumbing;
 #[path = "../private_folder/mod.rs"]
 mod private_folder;

@@ -11,7 +11,6 @@ mod outages;
 mod overtime;
 mod phones;
 mod random;
-mod regions;
 mod rollbacks;
 mod rolling;
 mod run;
