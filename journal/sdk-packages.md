@@ -23,6 +23,11 @@ On Linux the first check-in aborted inside Foundation, when a session was freed.
 
 **What was verified is read from the phone's files.** Commit `6e780f4e` had a preview that read the ledger and counted as an upload would. A screen that made a request would show the operator when it was opened, and that preview needed the upload's counting to be moved. The stored checkpoint and offer hold all the facts, and the history has the counts.
 
+**Sizes**, stripped: 2,304,216 bytes for Android on arm64, 2,681,256 on x86-64, 2,674,744 for x86-64 Linux, and 1,812,612 of WebAssembly. Glean's library for x86-64 Linux has 2.17 MB, so like for like ours is still the larger, by 23%.
+
+**A day's cost.** One call of the daily work, with 28 jobs on offer and one warning, took 2.18 s of processor time and wrote 4.1 MB in each of three runs from Python, by `process_time` and `/proc/self/io`.
+Release 0.1 had taken 2.4 s and 7.2 MB with 20 jobs, of which 0.64 s and 3.2 MB went on a fetch that made no request. The two were not run in turn. The timetable had already ended that fetch, and nothing here made a day cheaper: nearly all of it is the fixed times.
+
 **A job's cells in a unit test** need no server. One within the test's process would have put a ledger, an emulated chip and the SQL compiler into a second library for each system.
 Instead `tally sdk job` compiles the job, and `testCounts` puts it in an offer that has no key, and runs the upload's own agenda and counting on that.
 The first version, in `6e780f4e`, repeated the agenda's checks, and would have missed the clamping that came later. It does not exercise an app's own `Https`, the meter, or the order of jobs in an offer.

@@ -38,6 +38,7 @@ mod schedule;
 mod served;
 mod settling;
 mod share;
+mod sites;
 mod stock;
 mod stuffing;
 mod test_cluster;
