@@ -5,13 +5,14 @@ use std::{io, sync::Arc, time::Duration};
 use phone::{Advice, Phone, Refusal};
 
 use crate::{
-    CheckIn, Https, Outcome, Tally, TallyError,
-    schedule::{DAY, LONGEST_RETRY, now, pause_for},
+    Cancellation, CheckIn, Https, Outcome, Tally, TallyError,
+    limit::Limit,
+    schedule::{DAY, LONGEST_RETRY, now},
     session::{BUSY, Session},
+    standing::until_ledgers_midnight,
     timetable::{Standing, Task, Timetable, Tries},
 };
 
-const FILE: &str = "timetable";
 /// The least time that a run is taken to have. It fits in a background task on iOS.
 const MIN_SPARE_SECONDS: u32 = 20;
 /// Between the first two rounds of tries in a run.
@@ -20,9 +21,10 @@ const ROUND_PAUSE: Duration = Duration::from_secs(3);
 /// What the app allows one run.
 #[derive(Clone, Copy)]
 pub(crate) struct Run<'a> {
-    pub issuer: Option<&'a dyn Https>,
+    pub issuer: Option<&'a Arc<dyn Https>>,
     pub always_update_model: bool,
     pub spare: Duration,
+    pub limit: &'a Limit,
 }
 
 /// What one run did. None of it depends on what the phone counted, so it may go into the app's own metrics.
@@ -51,18 +53,24 @@ impl Tally {
     ///
     /// `spare_seconds` is how long the system lets a run wait, and is at least 20. The day's first check-in spends them on
     /// retries. A phone that has no spare run also uses them to set a fetch of tokens apart from its upload.
+    ///
+    /// The run stops after `deadline_seconds`, or when `cancellation` is cancelled, and the next carries on with nothing lost. It
+    /// leaves any request at once, but takes a few seconds to finish its present step. With either, `Https` is called on other threads.
     // `always_update_model` is off by default, since a phone that reads the ledger and never uploads shows the relay that its
     // user has opted out. Turn it on if the app goes on warning such users, and they have agreed to its downloads. It gains
     // them each new model within a day. See journal/consent-and-formats.md.
-    #[uniffi::method(default(issuer = None, always_update_model = false, spare_seconds = 20))]
+    #[uniffi::method(default(issuer = None, always_update_model = false, spare_seconds = 20, deadline_seconds = None, cancellation = None))]
     pub fn do_daily_work(
         &self,
         issuer: Option<Arc<dyn Https>>,
         always_update_model: bool,
         spare_seconds: u32,
+        deadline_seconds: Option<u32>,
+        cancellation: Option<Arc<Cancellation>>,
     ) -> DailyWork {
         let spare = Duration::from_secs(spare_seconds.max(MIN_SPARE_SECONDS).into());
-        let run = Run { issuer: issuer.as_deref(), always_update_model, spare };
+        let limit = &Limit::new(deadline_seconds.map(|it| Duration::from_secs(it.into())), cancellation);
+        let run = Run { issuer: issuer.as_ref(), always_update_model, spare, limit };
         let mut work = DailyWork::default();
         work.seconds_until_next_run = match self.do_due_tasks(run, &mut work) {
             Ok(next_run) => next_run.saturating_sub(now()),
@@ -85,7 +93,7 @@ impl Tally {
 impl Tally {
     /// Returns when to run again. Each task is written down before it begins, since the app may be killed during it.
     pub(crate) fn do_due_tasks(&self, run: Run, work: &mut DailyWork) -> io::Result<u64> {
-        let Some(session) = &self.session() else {
+        let Some(session) = &self.session_within(run.limit) else {
             work.problem = Some(BUSY.into());
             return Ok(now() + LONGEST_RETRY);
         };
@@ -95,7 +103,7 @@ impl Tally {
         self.change_timetable(session, |it| it.begin_run(now())).ok();
         let (mut standing, is_first) = (self.standing(run), before.awaits_first_check_in(now()));
         // Each is tried once. Both are only if the first reached no server that bars the second.
-        loop {
+        while !run.limit.is_reached() {
             let untried = Standing { has_issuer: standing.has_issuer && work.tokens.is_none(), ..standing };
             match self.timetable(session).due_task(untried, now()) {
                 Some(Task::FetchTokens) => {
@@ -135,35 +143,18 @@ impl Tally {
         {
             self.download_task(session, run, work)?;
         }
-        if session.has_network.get() == Some(false) {
+        // A run that is stopped before its first request has had no network either.
+        if !session.has_network.get().unwrap_or_else(|| !run.limit.is_reached()) {
             self.change_timetable(session, |it| it.forget_run(before, now()))?;
         }
-        let is_done =
-            work.check_in.as_ref().is_some_and(|it| it.outcome == Outcome::Done) && !standing.is_opted_out;
-        let timetable = self.timetable(session);
-        let wait =
-            if is_done && timetable.done_through < now() / DAY { self.until_ledgers_midnight() } else { 0 };
-        Ok(timetable.next_run(standing, now() + wait))
-    }
-
-    /// How long a check-in would be in vain, because the ledger is still in the day of the last upload. Its time may be standing
-    /// still, and then leap, so this leaves half of the phone's day for more tries.
-    fn until_ledgers_midnight(&self) -> u64 {
-        let phone = self.phone_in_fixed_time();
-        let used_until = phone.last_day().map_or(0, |day| day.slots().end.time());
-        let wait = phone.checkpoint().map_or(0, |(_, time)| used_until.saturating_sub(time));
-        wait.min((DAY - now() % DAY) / 2)
+        let is_done = work.check_in.as_ref().is_some_and(|it| it.outcome == Outcome::Done);
+        Ok(self
+            .timetable(session)
+            .next_run_after(is_done, standing, || until_ledgers_midnight(&self.phone_in_fixed_time())))
     }
 
     fn standing(&self, run: Run) -> Standing {
-        let phone = self.phone_in_fixed_time();
-        Standing {
-            is_opted_out: phone.is_opted_out(),
-            pending_since: phone.pending_since().map(|time| time / DAY),
-            has_issuer: run.issuer.is_some(),
-            stock: phone.token_stock(now()),
-            days_per_token: self.config.trust().days_per_token.days(),
-        }
+        Standing::of(&self.phone_in_fixed_time(), &self.config, run.issuer.is_some())
     }
 
     fn begin_fetch(&self, session: &Session, standing: Standing) -> io::Result<()> {
@@ -190,10 +181,10 @@ impl Tally {
                 why.advice() == Advice::Retry && !matches!(why, Refusal::NoToken | Refusal::Storage(_));
             let tries_again = may_pass && pause < run.spare && now() + pause.as_secs() < until;
             if tries_again {
-                session.waiting(|| pause_for(pause));
+                session.waiting(|| run.limit.sleep(pause));
                 pause *= 2;
             }
-            tries_again
+            tries_again && !run.limit.is_reached()
         })
     }
 
@@ -232,22 +223,9 @@ impl Tally {
         Ok(())
     }
 
-    /// One that is missing, damaged or unreadable is begun anew, from what the phone's state shows.
     pub(crate) fn timetable(&self, session: &Session) -> Timetable {
-        let stored = || Timetable::from_file(&self.folder.read(FILE).ok()??);
-        let timetable = session.timetable.get().or_else(stored).unwrap_or_else(|| {
-            let phone = self.phone_in_fixed_time();
-            let last_read = phone.checkpoint().map(|(_, time)| time / DAY);
-            let last_seen = phone.last_day().map(|day| day.0.into()).or(last_read);
-            let mut timetable = match last_seen.filter(|day| *day < now() / DAY) {
-                // In earlier formats, only the daily work wrote the file.
-                Some(day) => Timetable::resumed(day, self.folder.path.join(FILE).exists()),
-                None => Timetable::new(now(), phone.last_day().is_none()),
-            };
-            // A pending upload may have been in a shared run.
-            timetable.last_shared = phone.pending_since().map_or(0, |time| time / DAY);
-            timetable
-        });
+        let timetable = session.timetable.get().or_else(|| Timetable::read(&self.folder));
+        let timetable = timetable.unwrap_or_else(|| Timetable::of(&self.phone_in_fixed_time(), &self.folder));
         session.timetable.set(Some(timetable));
         timetable
     }
@@ -261,6 +239,6 @@ impl Tally {
         let mut timetable = self.timetable(session);
         change(&mut timetable);
         session.timetable.set(Some(timetable));
-        self.folder.replace(FILE, &timetable.to_file())
+        timetable.write(&self.folder)
     }
 }

@@ -35,7 +35,7 @@ pub enum Command {
     },
     /// Add a group of the build that is serving, and wait until it is ready
     Add {
-        /// Its 3 or 5 machines' addresses [default: beside the newest serving group, on other ports]
+        /// Its 3 or 5 machines' addresses, each after `REGION/` if the topology has regions [default: beside the newest serving group, on other ports]
         #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
         at: Vec<String>,
         /// Groups take uploads in proportion to their weights, from 1 to 255
@@ -58,9 +58,16 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
+    /// Give every group more shards, which its nodes count side by side: at once or, with tokens, from the day after tomorrow
+    Split {
+        /// How many each is to have. Give one for each 70 million phones of a group
+        shards: u32,
+        #[command(flatten)]
+        folder: Folder,
+    },
     /// Log an hour that no node can count as lost, for good, so that later hours are released
     GiveUp {
-        /// The group's number
+        /// The shard that `tally status` names. A group's first has the group's number
         group: u32,
         /// The slot that `tally status` names
         slot: u32,
@@ -83,6 +90,9 @@ pub enum Command {
     Rebuild {
         /// Its number
         group: u32,
+        /// Its machines' regions, in the order of their names, if the topology has regions
+        #[arg(long, value_name = "REGION,...", value_delimiter = ',')]
+        regions: Vec<String>,
         #[command(flatten)]
         folder: Folder,
     },
@@ -96,10 +106,11 @@ pub enum Command {
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    use Command::{Add, Drain, GiveUp, List, Rebuild, Remove, Weigh};
+    use Command::{Add, Drain, GiveUp, List, Rebuild, Remove, Split, Weigh};
     let (List { folder, .. }
     | Add { folder, .. }
     | Weigh { folder, .. }
+    | Split { folder, .. }
     | GiveUp { folder, .. }
     | Drain { folder, .. }
     | Rebuild { folder, .. }
@@ -137,6 +148,13 @@ pub async fn run(command: Command) -> Result<()> {
             }
             Ok(())
         }
+        &Split { shards, .. } => {
+            match survey.split(shards).await? {
+                Some(day) => say!("Each group will have {shards} shard(s) from {}.", midnight(day)),
+                None => say!("Each group has {shards} shard(s)."),
+            }
+            Ok(())
+        }
         &GiveUp { group, slot, .. } => {
             survey.give_up(GroupId(group), Slot(slot)).await?;
             say!(
@@ -159,9 +177,9 @@ pub async fn run(command: Command) -> Result<()> {
             }
             Ok(())
         }
-        &Rebuild { group, .. } => {
+        &Rebuild { group, ref regions, .. } => {
             let names = Vec::from_iter(
-                survey.rebuild_group(GroupId(group)).await?.machines.into_iter().map(|it| it.name),
+                survey.rebuild_group(GroupId(group), regions).await?.machines.into_iter().map(|it| it.name),
             );
             say!("Group {group} has these folders in machines/: {}.", names.join(", "));
             say!(

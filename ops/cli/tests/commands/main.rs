@@ -55,6 +55,8 @@ mod routes;
 mod running;
 mod sdk;
 mod sdk_libraries;
+mod sdk_packages;
+mod sdk_sandbox;
 mod sick_fronts;
 mod sick_peers;
 mod sicknesses;
