@@ -91,6 +91,7 @@ Where a later decision replaced part of a page, this index says so.
 - [A node's enclave, its keys, and two builds](a-nodes-enclave.md)
 - [One register for segments, the ledger and the issuer](register.md)
 - [Two cores side by side](two-cores-side-by-side.md)
+- [Deleting Raft](deleting-raft.md), with both cores on the same traffic
 - [The ledger without Raft](the-ledger-without-raft.md)
 - [The write-ahead log and checkpoints](write-ahead-log.md). Replaced in part (its place inside the enclave): see [an-enclave-without-io](an-enclave-without-io.md).
 - [Restarts and cold start](restarts-and-cold-start.md)

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::Mode;
 
-/// A front that is alive answers sooner, even during an election.
+/// A front that is alive answers sooner, even while a node fails.
 const SILENCE: Duration = Duration::from_secs(2);
 /// As many as a front allows on one connection.
 const STREAMS: usize = 256;

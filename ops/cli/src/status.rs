@@ -181,7 +181,6 @@ fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)], wrong_clo
         let fellows = up.iter().filter(|(other, _)| other.is_peer_of(node));
         let fellows = fellows.filter_map(|(_, status)| status.replica.as_ref());
         fellows
-            .filter(|other| other.generation == own.generation)
             .map(|other| other.applied.saturating_sub(own.applied))
             .max()
     });

@@ -261,7 +261,7 @@ impl System for Cluster {
 
     fn service(&self) -> Service {
         let receipts = (0..self.groups).map(|group| self.served.receipts(GroupId(group.into()))).collect();
-        Service { receipts, releases: Some(self.served.releases()) }
+        Service { receipts, releases: self.served.releases() }
     }
 
     fn saved(&self) -> Vec<usize> {

@@ -27,9 +27,9 @@ impl Faults<'_> {
         kernel().remove_copies();
         self.stop(&[node], Stop::Kill);
         if random.random() {
-            let (now, server) = (kernel().now, &self.hosts[node].server);
+            let server = &self.hosts[node].server;
             let data = Path::new(&folder_of(twin)).join(server.data.strip_prefix(&server.folder)?);
-            self.hosts[node].backups.push((now, kernel().back_up(&data)));
+            self.hosts[node].backups.push(kernel().back_up(&data));
             self.restore_backup(node, self.hosts[node].backups.len() - 1, "gets its twin's disk");
         }
         Ok(())
@@ -65,7 +65,7 @@ impl Faults<'_> {
         let data =
             Path::new(&its_folder).join(data.strip_prefix(&folder).expect("its data is in its folder"));
         kernel.restore(machine, its_folder.as_ref(), &files);
-        kernel.restore(machine, &data, &host.backups.last().expect("it was backed up").1);
+        kernel.restore(machine, &data, host.backups.last().expect("it was backed up"));
         kernel.make_a_copy(machine);
         kernel.start(machine, move || main(its_folder.as_ref()));
         machine

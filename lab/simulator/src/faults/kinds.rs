@@ -3,7 +3,7 @@
 use anyhow::Result;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 
-use super::{Disk, Faults, Peers, Record};
+use super::{Faults, Peers, Record};
 use crate::{
     kernel::{DiskHealth, Image, Random, Stop, kernel},
     pick, pick_ms,
@@ -48,9 +48,6 @@ pub(super) enum Fault {
     /// No fault: stopped servers start.
     StartAll,
 }
-
-/// The files that a replica writes even while it has neither a log nor a checkpoint.
-const NO_DATA: [&str; 3] = ["label", "head", "draft"];
 
 /// Each kind with its weight, and with the share of runs in which it occurs.
 const KINDS: [(Fault, usize, f64); 23] = [
@@ -233,39 +230,38 @@ impl Faults<'_> {
     /// Stops the server, and changes its data.
     pub(super) fn replace_disk(&mut self, fault: Fault, victim: usize, random: &mut Random) {
         let host = &self.hosts[victim];
-        let (action, what, image, disk) = match fault {
+        let (action, what, image) = match fault {
             Fault::OldDisk if !host.backups.is_empty() => {
                 let age = random.random_range(0..host.backups.len()).min(pick(random, &[1, 3, 100]));
-                let (time, image) = host.backups[host.backups.len() - 1 - age].clone();
+                let image = host.backups[host.backups.len() - 1 - age].clone();
                 (
                     "restore-old-disk",
                     format!("gets its disk of {age} faults ago"),
                     image,
-                    Disk::CopyFrom(time),
                 )
             }
             Fault::DamagedDisk => {
                 let mut image = kernel().back_up(&host.server.data);
                 let file = image.flip_a_bit(random).unwrap_or_default();
-                ("wipe-disk", format!("has a bit flipped in {file}"), image, host.disk)
+                ("wipe-disk", format!("has a bit flipped in {file}"), image)
             }
-            _ => ("wipe-disk", "gets an empty disk".to_owned(), Image::empty(), Disk::Empty),
+            _ => ("wipe-disk", "gets an empty disk".to_owned(), Image::empty()),
         };
         self.hosts[victim].may_find_damage |= fault == Fault::DamagedDisk;
-        self.put_disk(victim, action, &what, &image, disk);
+        self.put_disk(victim, action, &what, &image);
     }
 
     /// Stops the server, and gives it the copy of its data that has this place among its backups.
     pub(super) fn restore_backup(&mut self, victim: usize, backup: usize, what: &str) {
-        let (time, image) = self.hosts[victim].backups[backup].clone();
-        self.put_disk(victim, "restore-old-disk", what, &image, Disk::CopyFrom(time));
+        let image = self.hosts[victim].backups[backup].clone();
+        self.put_disk(victim, "restore-old-disk", what, &image);
     }
 
     /// Stops a witness, and empties the file of its keeper.
     pub(super) fn lose_registers(&mut self, witness: usize) {
         let mut image = kernel().back_up(&self.hosts[witness].server.data);
         assert!(image.remove("registers"), "a witness has no file of registers");
-        self.put_disk(witness, "wipe-disk", "loses its registers", &image, Disk::Empty);
+        self.put_disk(witness, "wipe-disk", "loses its registers", &image);
     }
 
     /// Tells the judge that the last fault cost these peers most of their disks.
@@ -274,7 +270,7 @@ impl Faults<'_> {
             Some(self.hosts[peers[0]].server.peers);
     }
 
-    fn put_disk(&mut self, victim: usize, action: &'static str, what: &str, image: &Image, disk: Disk) {
+    fn put_disk(&mut self, victim: usize, action: &'static str, what: &str, image: &Image) {
         let host = &self.hosts[victim];
         let (machine, data) = (host.machine, host.server.data.clone());
         // Until the round is over, we cannot tell whether a majority that was lost in it has caught up again.
@@ -287,27 +283,6 @@ impl Faults<'_> {
         kernel().stop(machine, Stop::Kill);
         kernel().restore(machine, &data, image);
         self.hosts[victim].is_behind = true;
-
-        // An old copy that was taken before an emptied disk had been refilled is as empty as that disk.
-        self.hosts[victim].disk = if image.has_bytes_except_in(&NO_DATA) { disk } else { Disk::Empty };
-        if adds_to_a_loss {
-            self.note_rollback(&self.among(self.hosts[victim].server.peers));
-        }
-    }
-
-    /// Tells the system whether old copies now hide that most of these peers' disks were lost.
-    fn note_rollback(&mut self, peers: &[usize]) {
-        let hosts: Vec<_> = peers.iter().map(|peer| &self.hosts[*peer]).collect();
-        let promises = self.count_lines(peers, "promised a new generation");
-        if 2 * hosts.iter().filter(|host| host.disk == Disk::Empty).count() > hosts.len() {
-            if self.promises_before_rollback.take_if(|before| *before == promises).is_some() {
-                self.system.expect_no_rollback();
-            }
-        } else if let Some(oldest) = hosts.iter().filter_map(|host| host.disk.rolled_back_to()).min() {
-            let intact = hosts.iter().filter(|host| host.disk == Disk::Untouched && !host.may_lose_its_disk);
-            self.system.expect_rollback(oldest, &intact.map(|host| &host.server).collect::<Vec<_>>());
-            self.promises_before_rollback.get_or_insert(promises);
-        }
     }
 
     pub(super) fn lose_majority(&mut self, mut victims: Vec<usize>, random: &mut Random) -> Result<()> {
@@ -315,9 +290,6 @@ impl Faults<'_> {
         if !matches!(peers, Peers::Group(_) | Peers::Ledger) {
             return Ok(());
         }
-        self.system.expect_loss();
-        // What was promised on old copies before this loss cannot hide it.
-        self.promises_before_rollback = None;
         victims.iter().for_each(|peer| self.hosts[*peer].may_find_damage = true);
         victims.shuffle(random);
         victims.truncate(random.random_range(victims.len() / 2 + 1..=victims.len()));

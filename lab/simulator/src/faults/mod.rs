@@ -48,8 +48,8 @@ const RECOVERS_WITHIN: Duration = Duration::from_secs(20);
 /// How soon a healthy server must have synced what it wrote.
 const SYNCED_WITHIN: Duration = Duration::from_secs(3);
 
-/// A replica logs this when it finds its disk damaged, and goes on as if it were empty.
-const DAMAGE_FOUND: &str = "data cannot be used";
+/// A server logs one of these when it finds a file damaged, and goes on as if it were missing.
+const DAMAGE_FOUND: [&str; 2] = [" is damaged", " is corrupt"];
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
@@ -67,41 +67,26 @@ pub trait System {
     /// Makes a machine's wall clock wrong by so many seconds.
     fn set_clock_error(&self, server: &Server, machine: MachineId, error_s: i64) -> Result<()>;
 
-    /// How long it is until the next slot is due to close, if the system has slots.
-    fn until_next_close(&self) -> Option<Duration> {
-        None
-    }
-
-    /// Asks clients to send nothing for the moment, or to go on. A system may ignore this.
-    fn hold_writes(&self, _held: bool) {}
+    /// How long it is until the next slot is due to close, unless that is far off.
+    fn until_next_close(&self) -> Option<Duration>;
 
     /// What clients have been given so far.
     fn service(&self) -> Service;
 
     /// How many uploads each shard has said are saved.
-    fn saved(&self) -> Vec<usize> {
-        self.service().receipts
-    }
+    fn saved(&self) -> Vec<usize>;
 
     /// Where the next release to fall due ends, and how soon that is.
-    fn next_release(&self) -> Option<(Slot, Duration)> {
-        None
-    }
+    fn next_release(&self) -> Option<(Slot, Duration)>;
 
     /// Whether an analyst has the final answer for a release that ends there, or later.
-    fn has_released(&self, _end: Slot) -> bool {
-        true
-    }
+    fn has_released(&self, end: Slot) -> bool;
 
     /// Whether that server says that it has caught up.
-    fn is_ready(&self, _server: &Server) -> bool {
-        self.complaint().is_none()
-    }
+    fn is_ready(&self, server: &Server) -> bool;
 
     /// For how much longer clients go on writing.
-    fn load_left(&self) -> Duration {
-        Duration::MAX
-    }
+    fn load_left(&self) -> Duration;
 
     /// Tells the peers of these stopped servers that they are gone for good, as `tally machine lost` does.
     fn declare_lost(&self, lost: &[Server]) -> Result<()>;
@@ -112,34 +97,15 @@ pub trait System {
     /// Has the endorsers sign for a replacement that has been waiting for them.
     fn endorse(&self, server: &Server) -> Result<()>;
 
-    /// Called just before a majority of some peers' disks is lost.
-    fn expect_loss(&self) {}
-
-    /// Called when old copies have filled so many of those disks that most disks are no longer empty. The oldest is from `to`.
-    /// No fault of this round takes the disks of the `intact` servers, unless it takes a majority again.
-    fn expect_rollback(&self, _to: Duration, _intact: &[&Server]) {}
-
-    /// Called when most disks are empty again, and no cold start can have used those copies.
-    fn expect_no_rollback(&self) {}
-
-    /// Called when a round's faults have been repaired.
-    fn begin_recovery(&self) {}
-
     /// What some server is waiting for, until the system has recovered.
     fn complaint(&self) -> Option<String>;
-
-    /// Called when it has recovered.
-    fn check(&self) -> Result<()> {
-        Ok(())
-    }
 }
 
 /// Counts of what clients have been given.
 pub struct Service {
     /// By group.
     pub receipts: Vec<usize>,
-    /// `None` if the system makes no releases.
-    pub releases: Option<usize>,
+    pub releases: usize,
 }
 
 /// One program, on a machine of its own.
@@ -195,8 +161,6 @@ pub struct Faults<'a> {
     hosts: Vec<Host>,
     pub records: Vec<Record>,
     cuts: Vec<Cut>,
-    /// How many promises had been made in this round's cold starts when old copies first hid the loss of a majority.
-    promises_before_rollback: Option<usize>,
     slowest_recovery: Duration,
     /// When the last round's faults ended.
     repaired_at: Duration,
@@ -211,9 +175,8 @@ pub struct Faults<'a> {
 struct Host {
     server: Server,
     machine: MachineId,
-    /// Copies of its data, oldest first. Each has the time up to which it holds all that the disk was given.
-    backups: Vec<(Duration, Image)>,
-    disk: Disk,
+    /// Copies of its data, oldest first.
+    backups: Vec<Image>,
     may_lose_its_disk: bool,
     /// It has lost a disk, and has not said since that it is ready.
     is_behind: bool,
@@ -224,20 +187,6 @@ struct Host {
     has_wrong_clock: bool,
     /// An upgrade has removed it.
     is_retired: bool,
-}
-
-/// What was last put in place of a server's disk in this round.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Disk {
-    Untouched,
-    Empty,
-    CopyFrom(Duration),
-}
-
-impl Disk {
-    fn rolled_back_to(self) -> Option<Duration> {
-        if let Self::CopyFrom(time) = self { Some(time) } else { None }
-    }
 }
 
 impl<'a> Faults<'a> {
@@ -260,7 +209,6 @@ impl<'a> Faults<'a> {
             hosts,
             records,
             cuts: Vec::new(),
-            promises_before_rollback: None,
             slowest_recovery,
             repaired_at: Duration::ZERO,
             keepers_forget: false,
@@ -280,7 +228,6 @@ impl<'a> Faults<'a> {
         let repaired = kernel().now;
         self.repaired_at = repaired;
         self.records.iter_mut().for_each(|record| _ = record.undone.get_or_insert(repaired));
-        self.system.begin_recovery();
         loop {
             self.supervise()?;
             let took = kernel().now - repaired;
@@ -301,11 +248,10 @@ impl<'a> Faults<'a> {
                     eprintln!("RECOVERED after {took:.1?}");
                     self.slowest_recovery = self.slowest_recovery.max(took);
                     for host in &mut self.hosts {
-                        (host.may_exit, host.is_behind, host.disk) = (false, false, Disk::Untouched);
+                        (host.may_exit, host.is_behind) = (false, false);
                     }
-                    self.promises_before_rollback = None;
                     self.check_disks()?;
-                    return self.system.check().map(|()| took);
+                    return Ok(took);
                 }
             }
         }
@@ -336,8 +282,8 @@ impl<'a> Faults<'a> {
     fn check_disks(&self) -> Result<()> {
         for host in &self.hosts {
             let log = std::mem::take(&mut kernel().machines[host.machine].log);
-            if let Some(line) = log.iter().find(|line| line.contains(DAMAGE_FOUND) && !host.may_find_damage) {
-                bail!("{} set aside a disk that nothing had damaged: {line}", host.server.name);
+            if let Some(line) = log.iter().find(|line| !host.may_find_damage && DAMAGE_FOUND.iter().any(|it| line.contains(it))) {
+                bail!("{} found damage that no fault had done: {line}", host.server.name);
             }
         }
         Ok(())
@@ -396,7 +342,6 @@ impl<'a> Faults<'a> {
                 server,
                 machine,
                 backups: Vec::new(),
-                disk: Disk::Untouched,
                 may_lose_its_disk: false,
                 is_behind: false,
                 may_exit: false,
@@ -432,8 +377,7 @@ impl<'a> Faults<'a> {
 
     fn back_up(&mut self) {
         for host in &mut self.hosts {
-            let time = host.disk.rolled_back_to().unwrap_or(kernel().now);
-            host.backups.push((time, kernel().back_up(&host.server.data)));
+            host.backups.push(kernel().back_up(&host.server.data));
         }
     }
 

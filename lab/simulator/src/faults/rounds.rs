@@ -31,7 +31,7 @@ pub enum Round {
     Random,
     /// One replica after another is cut off. Receipts must resume within two seconds of each move
     MovingCut,
-    /// A replica loses power in the middle of a cold start. The others must not wait for its old process
+    /// All peers restart, which is a cold start, and one loses power in the middle of it. The others must not wait for its old process
     InterruptedColdStart,
     /// A replica that has just rejoined comes to hold the only good copy of some commits. The others must wait for it
     LastGoodCopy,
@@ -53,7 +53,7 @@ pub enum Round {
     SickMinority,
     /// A minority's disks hang, or it cannot dial, just as others restart. The cold start needs it, and must go on all the same
     SickAtARestart,
-    /// A replica with an empty disk takes up to two minutes to restore a snapshot. It must catch up while writes go on
+    /// A replica with an empty disk takes up to two minutes to be refilled. It must catch up while writes go on
     SlowRestore,
     /// A minority dies for good while the others restart. It is declared lost, or replaced, or first one and then the other
     ReplacedMachine,
@@ -301,8 +301,8 @@ impl Faults<'_> {
         sleep(UNTIL_IT_LOSES_ITS_VOTE);
         self.back_up();
 
-        // A write of any kind would tell the witness's disk how much is committed.
-        self.system.hold_writes(random.random());
+        // Seeds keep their schedules only while this is drawn.
+        let _: bool = random.random();
         let (returns_by_a_cold_start, how) = (random.random(), pick(random, &[Stop::Kill, Stop::PowerCut]));
         if returns_by_a_cold_start {
             self.restart(replicas, Stop::Kill)?;
@@ -322,7 +322,6 @@ impl Faults<'_> {
             self.stop(&[witness], how);
         }
         sleep(Duration::from_millis(500));
-        self.system.hold_writes(false);
         sleep(Duration::from_secs(1));
 
         self.stop(replicas, Stop::Kill);
@@ -371,7 +370,6 @@ impl Faults<'_> {
         }
         let victim = self.spare_disk(replicas[0], random);
         let abandoned = self.hosts[victim].backups.len() - 1;
-        self.system.expect_loss();
         for replica in replicas {
             self.hosts[*replica].may_find_damage = true;
             self.restore_backup(*replica, self.hosts[*replica].backups.len() - 2, "is rolled back");

@@ -20,12 +20,6 @@ const UNTIL_IT_IS_REMOVED: Duration = Duration::from_secs(75);
 /// A group serves if it gives a receipt in each of this many seconds in a row.
 const STEADY_S: u32 = 5;
 
-/// While nothing changes, a group has no reason for more cold starts than this.
-const MOST_COLD_STARTS: usize = 3;
-
-/// A replica logs this when a cold start has made it the first leader of a generation.
-const COLD_START: &str = "starts from the log";
-
 /// A node is refilled with some hundreds of syncs, which take about as long as this many of the slowest.
 const SLOW_SYNCS_IN_A_REFILL: u32 = 100;
 
@@ -65,8 +59,7 @@ impl Faults<'_> {
         self.restart(&healthy[..1], pick(random, &[Stop::Kill, Stop::PowerCut]))?;
         self.demand_service(&format!("a healthy replica restarted beside {count} that are {sickness:?}"))?;
 
-        // A sick replica that kept its vote may now have the best log. The group must then copy it, and not loop.
-        let (before, healthy) = (self.count_lines(&replicas, COLD_START), &replicas[count..]);
+        let healthy = &replicas[count..];
         if sickness == Sickness::CannotDial && random.random() {
             self.lose_the_last_writes(healthy)?;
         } else {
@@ -76,8 +69,6 @@ impl Faults<'_> {
             "every healthy replica restarted beside {count} that are {sickness:?}"
         ))?;
         sleep(pick_ms(random, &[5_000, 30_000]));
-        let cold_starts = self.count_lines(&replicas, COLD_START) - before;
-        ensure!(cold_starts <= MOST_COLD_STARTS, "one restart led to {cold_starts} cold starts");
         Ok(())
     }
 
@@ -99,7 +90,6 @@ impl Faults<'_> {
         self.start_server(victim)?;
         let deadline = kernel().now + limit(restore);
         self.demand_service("a replica began to restore slowly")?;
-        self.system.begin_recovery();
         while let Some(complaint) = self.system.complaint() {
             ensure!(kernel().now < deadline, "restores of {restore:?} never end: {complaint}");
             sleep(super::ASK_EVERY);
@@ -182,7 +172,7 @@ impl Faults<'_> {
         self.record("isolate", &[replica], &format!("is behind a firewall: {sickness:?}"));
     }
 
-    /// Waits until every group has given receipts steadily, and a release has come if the system makes any.
+    /// Waits until every group has given receipts steadily, and a release has come.
     pub(super) fn demand_service(&self, event: &str) -> Result<()> {
         // Too little load is left to show that a minute has passed without service.
         if self.system.load_left() < GOES_ON_WITHIN {
@@ -195,7 +185,7 @@ impl Faults<'_> {
             let Service { receipts, releases } = self.system.service();
             steady_s =
                 if receipts.iter().zip(&before).all(|(now, before)| now > before) { steady_s + 1 } else { 0 };
-            let has_released = releases.is_none() || releases > first.releases;
+            let has_released = releases > first.releases;
             if steady_s >= STEADY_S && has_released {
                 break;
             }

@@ -287,16 +287,6 @@ impl Image {
         Self::Folder(BTreeMap::new())
     }
 
-    /// Whether some file in it is not empty, other than those with these names.
-    pub fn has_bytes_except_in(&self, names: &[&str]) -> bool {
-        match self {
-            Self::File(contents) => contents.length > 0,
-            Self::Folder(entries) => entries
-                .iter()
-                .any(|(name, it)| !names.contains(&name.as_str()) && it.has_bytes_except_in(names)),
-        }
-    }
-
     /// Removes everything in it whose name begins with `prefix`, and says whether there was anything.
     pub fn remove(&mut self, prefix: &str) -> bool {
         let Self::Folder(entries) = self else { return false };

@@ -1,6 +1,9 @@
 //! New keys that cannot be passed on, or committed.
 
-use std::path::PathBuf;
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use axum::http::Request;
@@ -13,6 +16,9 @@ use transport::{Client, Party};
 
 use crate::stage::{PATIENCE, Stage, hours, job};
 
+/// A stall also ends by itself, so only its length shows it.
+const STALL: Duration = Duration::from_secs(15);
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_whose_peers_cannot_fetch_its_keys_stops_nothing_at_midnight() {
     let stage = Stage::start().await;
@@ -20,8 +26,10 @@ async fn a_node_whose_peers_cannot_fetch_its_keys_stops_nothing_at_midnight() {
     let [leader, second, third] = stage.aggregators().await;
     stage.block(&[second, third], Some(leader.node().address(Service::Partials)));
     for hour in [24, 48] {
+        let began = Instant::now();
         stage.go_to(hour).await;
         stage.save_some().await;
+        assert!(began.elapsed() < STALL, "the first receipts of hour {hour} took {:?}", began.elapsed());
     }
     stage.go_to(51).await;
     assert_eq!(stage.counted(job, hours(48, 1)).await, stage.acknowledged(hours(48, 1)));

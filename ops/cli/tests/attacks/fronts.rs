@@ -118,8 +118,7 @@ fn one_front_that_does_not_answer_does_not_stop_the_relays_views() {
 /// Fronts prefer the first triple. Any node takes any shard's uploads, so none has to wait for it.
 #[test]
 fn a_triple_that_is_down_holds_up_no_phones() {
-    let operator =
-        Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start();
+    let operator = with_two_triples();
     let sealed = [0, 1].map(|shard| operator.uploads_to(shard, [vec![1], vec![2]]));
     sealed.iter().for_each(|uploads| operator.groups[1].save(&uploads[..1]));
     outlast_the_hold(&operator);
@@ -136,6 +135,36 @@ fn a_triple_that_is_down_holds_up_no_phones() {
             assert!(matches!(outcome, Outcome::Answered { verdict: Verdict::Saved, .. }), "{outcome:?}");
         }
     });
+}
+
+#[test]
+fn retries_while_a_triple_is_down_cost_no_phone_its_view() {
+    let operator = with_two_triples();
+    let retry = operator.uploads_to(0, [vec![1]]).remove(0);
+    outlast_the_hold(&operator);
+    operator.group().kill();
+    assert_eq!(views_refused_amid(&operator, "/v1/upload", retry), [0, 0], "of 20 views each");
+}
+
+/// A relay cannot see which group an encapsulated upload is for.
+#[test]
+fn nor_do_they_if_they_are_encapsulated() {
+    let operator = with_two_triples();
+    let key = ohttp_codec::KeyConfig::of(operator.offer().gateway.unwrap());
+    let [retry, healthy] = [0, 1].map(|shard| {
+        let body = operator.uploads_to(shard, [vec![1]]).pop();
+        key.encapsulate(&ohttp_codec::Request { path: "/v1/upload".into(), body }).unwrap().0
+    });
+    outlast_the_hold(&operator);
+    // The relay learns from this how quick an answer can be.
+    let healthy = Request { path: ohttp_codec::PATH.into(), body: Some(healthy.into()), ..view() };
+    find("an answer", || at_relay(&operator, &healthy));
+    operator.group().kill();
+    assert_eq!(views_refused_amid(&operator, ohttp_codec::PATH, retry.into()), [0, 0], "of 20 views each");
+}
+
+fn with_two_triples() -> Operator {
+    Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start()
 }
 
 /// One phone reads the offer, and the operator then leaves uploads waiting so that the relay would shed load.

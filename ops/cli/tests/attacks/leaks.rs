@@ -19,14 +19,13 @@ const PHONES_PER_GROUP: u64 = 120;
 const PHONES: u64 = 2 * PHONES_PER_GROUP;
 /// A batch names two processes, whose ids are random and take 8 to 10 bytes each, and its index, which depends on timing.
 const BATCH_SLACK_BYTES: usize = 8;
-/// Whether these are logged depends on timing. They tell of segments, or of errors from the network.
-const TIMED_LINES: [&str; 7] = [
-    " target=node::copies",
-    " target=node::writing",
-    " target=node::configured",
-    " target=node::log",
-    " target=node::counter::repair",
-    " target=segment::",
+/// Whether these are logged, or are among a status's problems, depends on timing. Each tells of a call that failed or was late.
+const SETBACKS: [&str; 6] = [
+    "its copy of the configuration may be old: ",
+    "it counts nothing until it can follow the ledger: ",
+    "it cannot follow the ledger",
+    " answers again",
+    " fails: ",
     " yet: ",
 ];
 /// The metrics whose values depend on timing. Any other, a new one too, must be the same whatever phones counted.
@@ -52,11 +51,11 @@ struct Seen {
     /// Of each section: its slot, how many digests it has, and its size.
     sections: BTreeSet<(protocol::Slot, usize, usize)>,
     /// But for nonces and segments' records, whose number depends on timing.
-    ledger_entry_sizes: BTreeSet<usize>,
+    ledger_entry_sizes: Vec<usize>,
     partial_size: usize,
     draft_entry_size: usize,
-    /// The drafts hold the unreleased numbers.
-    file_sizes: BTreeSet<(Label, usize)>,
+    /// Each file once, however many stores have it. The drafts hold the unreleased numbers.
+    file_sizes: Vec<(Label, usize)>,
     statuses: Vec<Value>,
     /// For each group: with its uploads saved, with the release drawn, and after a restart.
     metrics: Vec<BTreeSet<String>>,
@@ -153,8 +152,9 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     let (node, key) = (&groups[0].replicas[0], operator.key().terms.public);
     let reader = own_program(node, &operator.trust, operator.build.measurement);
     let entries = log.entries.iter().filter(|it| !matches!(decode(it), Err(_) | Ok(Entry::Nonce(_))));
-    let disks = groups.iter().flat_map(Group::back_up).flatten();
-    let file_sizes = disks.filter_map(|(path, bytes)| Some((files::label(&path)?, bytes.len()))).collect();
+    let disks = BTreeMap::from_iter(groups.iter().flat_map(Group::back_up).flatten());
+    let file_sizes =
+        sorted(disks.iter().filter_map(|(path, bytes)| Some((files::label(path)?, bytes.len()))));
     groups.iter().for_each(Group::launch);
     groups.iter().for_each(Group::start);
     groups.iter().for_each(shows_the_count);
@@ -162,7 +162,7 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     let seen = Seen {
         upload_sizes,
         sections,
-        ledger_entry_sizes: entries.map(|entry| entry.len()).collect(),
+        ledger_entry_sizes: sorted(entries.map(|entry| entry.len())),
         partial_size: persist("a partial", || {
             ask(reader.client(), node, Wanted::Partial(PartialId { key, job: id(&job), slots: job.slots }))
                 .map_err(|why| format!("{why}{}", node.process.log_tail()))
@@ -228,15 +228,26 @@ pub fn metrics(group: &Group) -> BTreeSet<String> {
 /// Without what depends on timing.
 fn status(group: &Group) -> Value {
     let mut status = group.replicas[0].wait_for("it to be ready", |status| status["lacks"].is_null());
-    let timed = ["log_size", "problems", "uploads_lately", "witnessed_time"];
+    let timed = ["log_size", "uploads_lately", "witnessed_time"];
     status.as_object_mut().unwrap().retain(|name, _| !timed.contains(&name.as_str()));
+    status["problems"].as_array_mut().unwrap().retain(|it| !is_setback(it.as_str().unwrap()));
     status
+}
+
+fn is_setback(line: &str) -> bool {
+    SETBACKS.iter().any(|words| line.contains(words))
+}
+
+fn sorted<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut items = Vec::from_iter(items);
+    items.sort();
+    items
 }
 
 /// Without their times.
 fn log_lines(replica: &Replica) -> Vec<String> {
     let output = replica.output();
-    let lines = output.lines().filter(|line| !TIMED_LINES.iter().any(|words| line.contains(words)));
+    let lines = output.lines().filter(|line| !is_setback(line));
     lines
         .map(|line| Vec::from_iter(line.split(' ').skip(1).filter(|it| !it.starts_with("ms="))).join(" "))
         .collect()
