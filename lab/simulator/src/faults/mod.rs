@@ -48,8 +48,8 @@ const RECOVERS_WITHIN: Duration = Duration::from_secs(20);
 /// How soon a healthy server must have synced what it wrote.
 const SYNCED_WITHIN: Duration = Duration::from_secs(3);
 
-/// A server logs one of these when it finds a file damaged, and goes on as if it were missing.
-const DAMAGE_FOUND: [&str; 2] = [" is damaged", " is corrupt"];
+/// A server logs one of these when it finds a file of its own damaged, and goes on as if it were missing.
+const DAMAGE_FOUND: [&str; 3] = [" is damaged, and counts as missing", " is corrupt, and counts as missing", " is damaged at byte"];
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
