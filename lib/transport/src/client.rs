@@ -19,10 +19,11 @@ use rustls::ClientConfig;
 use tokio::sync::Semaphore;
 
 use crate::{
-    BearerToken, Dialer, PeerCertificate, PlainText, Problem, ServerKey,
+    BearerToken, Dialer, PeerCertificate, Problem, ServerKey,
     lingering::{Lingering, MAX_LINGERING},
     link::{Failure, Link},
     proxy,
+    retry_after::Waits,
     tls::Stranger,
     whereabouts,
 };
@@ -50,6 +51,7 @@ pub struct Client {
     allows_for_narrow_lines: bool,
     pool: Arc<Mutex<Pool>>,
     lingering: Arc<Semaphore>,
+    waits: Option<Arc<Waits>>,
 }
 
 /// For each address, its idle links and when each was last used, oldest first.
@@ -75,7 +77,7 @@ pub enum CallError {
     #[error("cannot connect to {address}: {cause}")]
     Unreachable { address: String, cause: String },
     #[error("{address} is not the server that was meant: {cause}")]
-    Stranger { address: String, cause: String },
+    Stranger { address: String, cause: String, has_tls: bool },
     #[error("the connection to {address} broke before it had answered: {cause}")]
     Broken { address: String, cause: String },
     #[error("{address} did not answer within {timeout:?}")]
@@ -89,12 +91,12 @@ pub enum CallError {
 impl Client {
     /// A client that shows a role's `token`, and only to a server that proves that it knows that token's hash.
     pub fn holding(token: BearerToken) -> Self {
-        Self::to(token.server_key(), token.plain_text()).with_token(token)
+        Self::to(token.server_key()).with_token(token)
     }
 
     /// A client for the server that has `key`, such as a witness.
-    pub fn to(key: impl Into<ServerKey>, plain_text: PlainText) -> Self {
-        Self::new(Dialer::to(key.into(), plain_text))
+    pub fn to(key: impl Into<ServerKey>) -> Self {
+        Self::new(Dialer::to(key.into()))
     }
 
     /// A client for HTTPS. The server's name is the host in each call's address.
@@ -115,6 +117,7 @@ impl Client {
             allows_for_narrow_lines: false,
             pool: Arc::default(),
             lingering: Semaphore::new(MAX_LINGERING).into(),
+            waits: None,
         }
     }
 
@@ -140,6 +143,17 @@ impl Client {
     pub fn heeding_proxy(mut self) -> Self {
         self.dialer.heeds_proxy = true;
         Self { pool: Arc::default(), ..self }
+    }
+
+    /// After an answer of 429 or 503 with `Retry-After`, sends that server nothing for so long, up to an hour, and gives each
+    /// call that same answer. This is for other parties' servers.
+    pub fn heeding_retry_after(self) -> Self {
+        self.heeding_retry_after_of(&[StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE])
+    }
+
+    /// The same, only for answers of these `statuses`.
+    pub fn heeding_retry_after_of(self, statuses: &'static [StatusCode]) -> Self {
+        Self { waits: Some(Waits::after(statuses).into()), ..self }
     }
 
     /// Lengthens a call's timeout for each byte of the answer that has come, so that a long answer gets through a narrow line
@@ -170,6 +184,9 @@ impl Client {
         mut request: Request<Bytes>,
         timeout: Duration,
     ) -> Result<Response, CallError> {
+        if let Some(answer) = self.waits.as_ref().and_then(|it| it.standing_answer(address)) {
+            return Ok(answer);
+        }
         let host = HeaderValue::from_str(address);
         let host = host.map_err(|_| CallError::Invalid(format!("{address:?} is not host:port")))?;
         request.headers_mut().entry(HOST).or_insert(host);
@@ -187,7 +204,7 @@ impl Client {
         let mut delivery = std::pin::pin!(self.deliver(address, request, &received));
         loop {
             if let Ok(outcome) = tokio::time::timeout(left, &mut delivery).await {
-                return outcome;
+                return outcome.inspect(|answer| self.waits.iter().for_each(|it| it.note(address, answer)));
             }
             left = timeout.min(time_on_a_narrow_line(received.swap(0, Relaxed)));
             if left.is_zero() || !self.allows_for_narrow_lines {
@@ -215,7 +232,9 @@ impl Client {
             |error| {
                 let (address, cause) = (address.to_owned(), root(&error));
                 match error.downcast::<Stranger>() {
-                    Ok(_) => CallError::Stranger { address, cause },
+                    Ok(it) => {
+                        CallError::Stranger { address, cause, has_tls: matches!(it, Stranger::WrongKey) }
+                    }
                     Err(_) => CallError::Unreachable { address, cause },
                 }
             },

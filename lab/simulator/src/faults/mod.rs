@@ -82,6 +82,9 @@ pub trait System {
     /// Whether an analyst has the final answer for a release that ends there, or later.
     fn has_released(&self, end: Slot) -> bool;
 
+    /// Has every enclave refuse one slot, until a later one is counted or the load ends.
+    fn keep_a_slot_uncountable(&self) {}
+
     /// Whether that server says that it has caught up.
     fn is_ready(&self, server: &Server) -> bool;
 
