@@ -180,9 +180,7 @@ fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)], wrong_clo
     let lag = status.replica.as_ref().and_then(|own| {
         let fellows = up.iter().filter(|(other, _)| other.is_peer_of(node));
         let fellows = fellows.filter_map(|(_, status)| status.replica.as_ref());
-        fellows
-            .map(|other| other.applied.saturating_sub(own.applied))
-            .max()
+        fellows.map(|other| other.applied.saturating_sub(own.applied)).max()
     });
     let note = status.note.clone().or(status.waiting_for().map(|what| format!("waits for {what}")));
     Line {

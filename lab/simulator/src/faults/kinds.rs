@@ -234,11 +234,7 @@ impl Faults<'_> {
             Fault::OldDisk if !host.backups.is_empty() => {
                 let age = random.random_range(0..host.backups.len()).min(pick(random, &[1, 3, 100]));
                 let image = host.backups[host.backups.len() - 1 - age].clone();
-                (
-                    "restore-old-disk",
-                    format!("gets its disk of {age} faults ago"),
-                    image,
-                )
+                ("restore-old-disk", format!("gets its disk of {age} faults ago"), image)
             }
             Fault::DamagedDisk => {
                 let mut image = kernel().back_up(&host.server.data);

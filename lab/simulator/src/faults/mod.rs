@@ -49,7 +49,8 @@ const RECOVERS_WITHIN: Duration = Duration::from_secs(20);
 const SYNCED_WITHIN: Duration = Duration::from_secs(3);
 
 /// A server logs one of these when it finds a file of its own damaged, and goes on as if it were missing.
-const DAMAGE_FOUND: [&str; 3] = [" is damaged, and counts as missing", " is corrupt, and counts as missing", " is damaged at byte"];
+const DAMAGE_FOUND: [&str; 3] =
+    [" is damaged, and counts as missing", " is corrupt, and counts as missing", " is damaged at byte"];
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
@@ -285,7 +286,10 @@ impl<'a> Faults<'a> {
     fn check_disks(&self) -> Result<()> {
         for host in &self.hosts {
             let log = std::mem::take(&mut kernel().machines[host.machine].log);
-            if let Some(line) = log.iter().find(|line| !host.may_find_damage && DAMAGE_FOUND.iter().any(|it| line.contains(it))) {
+            if let Some(line) = log
+                .iter()
+                .find(|line| !host.may_find_damage && DAMAGE_FOUND.iter().any(|it| line.contains(it)))
+            {
                 bail!("{} found damage that no fault had done: {line}", host.server.name);
             }
         }

@@ -114,7 +114,8 @@ async fn rs40_with_tokens_a_dead_triple_that_is_hurried_out_loses_none_of_its_sh
         node.start().unwrap();
     }
     ClockPlan::starting_now(tomorrow.plus(3).time(), 10.0).write(stage.site.path("clock.json")).unwrap();
-    let closed = persist(async || closing().await?.ok_or_else(|| anyhow::anyhow!("tomorrow is still open"))).await;
+    let closed =
+        persist(async || closing().await?.ok_or_else(|| anyhow::anyhow!("tomorrow is still open"))).await;
     assert_ne!(closed, protocol::Closing::Lost);
 }
 
