@@ -13,7 +13,7 @@ use bytes::Bytes;
 use protocol::{ConfigEntry, Entry, Hash, Withdrawal, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Document, FORMAT, Swap, Unreadable};
+use crate::{Configuration, Document, FORMAT, PLAIN_FORMAT, Swap, Unreadable};
 
 /// Leaves a version's entry room to name hundreds of parts.
 const PART_BYTES: usize = 48 << 10;
@@ -46,8 +46,8 @@ pub struct History {
     /// Every version that has taken effect.
     versions: HashSet<Hash>,
     parts: HashMap<Hash, Vec<u8>>,
-    /// The texts of the latest schemas, oldest first.
-    schemas: Vec<Arc<str>>,
+    /// The texts of the latest schemas, oldest first, each with the version that brought it.
+    schemas: Vec<(Hash, Arc<str>)>,
 }
 
 impl Key {
@@ -64,22 +64,22 @@ impl Key {
         json.resize(json.len().next_multiple_of(PADDED_TO), b' ');
         let (start, rest) = json.split_at(json.len().min(PART_BYTES));
         let [schema, rest] = [swap.document.schema.as_bytes(), rest].map(|bytes| {
-            Vec::from_iter(bytes.chunks(PART_BYTES).map(|part| self.encrypt(None, part.into())))
+            Vec::from_iter(bytes.chunks(PART_BYTES).map(|part| self.encrypt(PLAIN_FORMAT, None, part.into())))
         });
         let ids = |parts: &[Entry]| parts.iter().map(Entry::id).collect();
         let sealed =
             Sealed { salt: swap.salt, schema: ids(&schema), start: start.to_vec().into(), rest: ids(&rest) };
-        let version = self.encrypt(Some(swap.previous), encode(&sealed));
+        let version = self.encrypt(swap.document.format(), Some(swap.previous), encode(&sealed));
         let id = version.id();
         let withdrawals = swap.withdrawals.iter().copied().map(Entry::Withdrawal);
         (withdrawals.chain(schema).chain(rest).chain([version]).collect(), id)
     }
 
     /// With a fixed nonce, AES-GCM-SIV (RFC 8452) shows which texts are equal, as we want, and nothing more.
-    fn encrypt(&self, previous: Option<Hash>, mut text: Vec<u8>) -> Entry {
-        let (nonce, header) = (Nonce::assume_unique_for_key([0; NONCE_LEN]), encode(&(FORMAT, previous)));
+    fn encrypt(&self, format: u32, previous: Option<Hash>, mut text: Vec<u8>) -> Entry {
+        let (nonce, header) = (Nonce::assume_unique_for_key([0; NONCE_LEN]), encode(&(format, previous)));
         self.0.seal_in_place_append_tag(nonce, Aad::from(header), &mut text).expect("the text is short");
-        Entry::Config(ConfigEntry { format: FORMAT, previous, ciphertext: text.into() })
+        Entry::Config(ConfigEntry { format, previous, ciphertext: text.into() })
     }
 
     fn decrypt(&self, entry: &ConfigEntry) -> Option<Vec<u8>> {
@@ -139,17 +139,18 @@ impl History {
         self.versions.contains(version)
     }
 
-    /// The texts of the schemas that have taken effect, oldest first. The oldest of many are left out.
-    pub fn schemas(&self) -> Vec<&str> {
-        self.schemas.iter().map(|it| &**it).collect()
+    /// The texts of the schemas that have taken effect, oldest first, each with the version that brought it. The oldest of many are
+    /// left out.
+    pub fn schemas(&self) -> Vec<(Hash, &str)> {
+        self.schemas.iter().map(|(version, text)| (*version, &**text)).collect()
     }
 
     fn note_schema(&mut self) {
         let text = &*self.current.document.schema;
-        if !text.is_empty() && self.schemas.last().is_none_or(|last| **last != *text) {
-            self.schemas.push(text.into());
+        if !text.is_empty() && self.schemas.last().is_none_or(|last| *last.1 != *text) {
+            self.schemas.push((self.current.version, text.into()));
         }
-        while self.schemas.iter().map(|it| it.len()).sum::<usize>() > MAX_SCHEMAS_BYTES {
+        while self.schemas.iter().map(|it| it.1.len()).sum::<usize>() > MAX_SCHEMAS_BYTES {
             self.schemas.remove(0);
         }
     }

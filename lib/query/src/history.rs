@@ -1,25 +1,30 @@
-//! How old an app can be, and still tell a job all that a new one would.
+//! How old an app can be, and still answer a job.
 
 use protocol::Job;
 use question::{Notes, Question};
 
-use crate::Schema;
+use crate::{Column, Schema};
 
-/// `job`, which was compiled for `schema`, with a note of the first of the `earlier` ones that has all that it reads. Those are
-/// oldest first.
+/// `job`, which was compiled for `schema`, with a note of the first of the `earlier` ones whose apps answer it. Those are oldest
+/// first. The rule is the phones' own, since the phone-days of all who answer must count.
 pub fn with_least_schema(job: Job, schema: &Schema, earlier: &[Schema]) -> Job {
     let (notes, Ok(question)) = (Notes::of(&job), job.question.parse::<Question>()) else { return job };
-    let (table, read) = (&question.from, question.columns(&job));
-    let has_all = |older: &&Schema| {
-        let mut columns = schema.columns(table).filter(|it| read.contains(it.name.as_str()));
-        // The operator can replace a schema with one that is not its successor, and sizes then say nothing.
-        schema.additions_to(older).is_ok()
-            && older.table_names().any(|it| it == table)
-            && columns.all(|new| {
-                older.columns(table).any(|old| old.name == new.name && old.values.size() == new.values.size())
-            })
-    };
-    let enough = earlier.iter().rev().take_while(has_all).map(Schema::size);
+    // The operator can replace a schema with one that is not its successor, and sizes then say nothing.
+    let answers = |older: &&Schema| schema.additions_to(older).is_ok() && older.can_answer(&job, &question);
+    let enough = earlier.iter().rev().take_while(answers).map(Schema::size);
     let least_schema = enough.min().filter(|it| Some(*it) < notes.schema_size);
     Job { notes: Notes { least_schema, ..notes }.text(), ..job }
+}
+
+/// Whether an `older` schema has all that `job` reads in this `schema`, with all the values but those of a column that `may_grow`.
+pub fn reads_the_same(job: &Job, [older, schema]: [&Schema; 2], may_grow: Option<&str>) -> bool {
+    let Ok(question) = job.question.parse::<Question>() else { return false };
+    let (table, read) = (&question.from, question.columns(job));
+    let mut columns = schema.columns(table).filter(|it| read.contains(it.name.as_str()));
+    let is_same = |old: &Column, new: &Column| {
+        old.name == new.name && (old.values.size() == new.values.size() || may_grow == Some(&new.name))
+    };
+    schema.additions_to(older).is_ok()
+        && older.table_names().any(|it| it == table)
+        && columns.all(|new| older.columns(table).any(|old| is_same(old, new)))
 }

@@ -5,6 +5,7 @@
 //! exchanges are one computation, and its answers on a connection one write. See `journal/working-in-rounds.md`.
 
 mod accept;
+mod any_origin;
 mod backlog;
 mod body;
 mod budget;
@@ -18,6 +19,7 @@ mod multiplexed;
 mod outcomes;
 mod pacing;
 mod permits;
+mod ranges;
 mod server;
 mod sha256;
 mod site;
@@ -35,6 +37,7 @@ pub use drain::{Drain, InHand};
 pub use lag::expect_burst;
 pub use outcomes::Outcomes;
 pub use pacing::Shed;
+pub use ranges::part_of;
 pub use server::serve;
 pub use site::{Site, is_read, refusal};
 pub use threads::Threads;
