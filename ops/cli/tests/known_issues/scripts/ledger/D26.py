@@ -13,7 +13,7 @@ def play(is_control):
     phone, first = r.one(60)
     need("the first is saved", lambda: first == "saved", 1)
     verified, token = phone.sealed.verified, phone.sealed.token
-    second = r.resend(phone.sealed if is_control else phone.seal(verified, phone.count(verified), token))
+    second = r.resend(phone.sealed.upload if is_control else phone.seal(verified, phone.count(verified), token))
     r.go_to(r.first + 3)
     counted = sum(r.settled(r.first, r.first + 1).values())
     say(f"the two uploads are told {first} and {second}, and the release counts {counted}")
