@@ -33,6 +33,7 @@ pub async fn run(Args { build, commit, core: _, when, target }: Args) -> Result<
         "{} is not a tally-aggregator, or is cut short. Nothing was logged",
         build.display()
     );
+    deployment::require_runs_on_nodes(&binary)?;
     let (publisher, survey) = (target.client(Role::Publisher)?, &mut Survey::of(&folder.open()?).await?);
     let new = survey.begin_upgrade_as(&publisher, binary, &commit).await?;
     say!("Build {measurement} is logged.");

@@ -22,7 +22,7 @@ use crate::{
     Binaries, Group, Machine, NodeStatus, Operator, Phase, Role, Survey,
     extend::{Editing, groups_of},
     survey::{follow_to_the_end, lacks_group, persist},
-    triples::{require_runs_on_nodes, triples_of},
+    triples::triples_of,
 };
 
 /// Phones are offered the first build a moment after `tally build publish` has returned.
@@ -126,7 +126,6 @@ impl Survey {
         binary: Bytes,
         commit: &str,
     ) -> Result<Vec<Group>> {
-        require_runs_on_nodes(&binary)?;
         let build = Hash::of(&binary);
         ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
         let publish = || async {

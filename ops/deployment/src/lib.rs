@@ -85,5 +85,5 @@ pub use role_tokens::{add_role_tokens, retire_role_tokens, switch_role_tokens};
 pub use status::{FrontStatus, NodeStatus, Operator};
 pub use survey::{Group, Phase, Survey, lacks_group};
 pub use topology::{AggregatorPort, Machine, Placement, Port, Shape, Topology, check_endorsers};
-pub use triples::NO_NUMBER;
+pub use triples::{NO_NUMBER, require_runs_on_nodes};
 pub use update::update_machine;

@@ -72,7 +72,7 @@ pub(crate) fn node_config(
 }
 
 /// Fails if `binary` is of release 0.1. Every later enclave has these words, with which it refuses that release's requests.
-pub(crate) fn require_runs_on_nodes(binary: &[u8]) -> Result<()> {
+pub fn require_runs_on_nodes(binary: &[u8]) -> Result<()> {
     const WORDS: &[u8] = b"a node's enclave does not answer that";
     ensure!(
         binary.windows(WORDS.len()).any(|bytes| bytes == WORDS),
