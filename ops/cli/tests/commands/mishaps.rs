@@ -95,6 +95,30 @@ async fn op9_a_hurried_upgrade_after_a_drain_leaves_every_phone_a_group() {
     assert_eq!(stage.survey().await.vacant_until(), None);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn rs40_with_tokens_a_dead_triple_that_is_hurried_out_loses_none_of_its_shards_coming_slots() {
+    let stage = Stage::serving(2);
+    let (deployment, tomorrow) = (stage.site.deployment(), DAY.slots().end);
+    let closing = async || {
+        let mut log = protocol::Catalog::new(deployment.trust()?.into());
+        log.advance(deployment.ledger()?.follow(log.position().clone(), &log.trust().ledger).await?.0);
+        let key = log.keys().find(|key| key.group == GroupId(0) && key.slots.contains(tomorrow));
+        key.map(|key| log.closing(&key.public, tomorrow)).ok_or_else(|| anyhow::anyhow!("it has no key yet"))
+    };
+    assert_eq!(persist(async || closing().await).await, None);
+    let dead = Vec::from_iter(stage.cluster.present().filter(|it| it.node().group == Some(GroupId(0))));
+    dead.iter().for_each(|node| node.kill());
+    eventually(|| stage.site.run("group drain 0 --now"));
+    for node in dead {
+        fs::remove_dir_all(node.data_folder()).unwrap();
+        node.start().unwrap();
+    }
+    ClockPlan::starting_now(tomorrow.plus(3).time(), 10.0).write(stage.site.path("clock.json")).unwrap();
+    let closed =
+        persist(async || closing().await?.ok_or_else(|| anyhow::anyhow!("tomorrow is still open"))).await;
+    assert_ne!(closed, protocol::Closing::Lost);
+}
+
 #[test]
 fn op40_the_only_group_that_runs_today_is_not_hurried_out_for_one_that_serves_later() {
     let stage = Stage::serving(2);
