@@ -46,6 +46,8 @@ Of the patches to Raft's code, those whose fault is about cold starts, votes or 
 | `checkpoint-parts-not-checked`, `draft-size-shows-counts`, both `partial-does-not-name-`, `readers-not-checked`, `rival-draft-revealed`, `stale-enclave-opens-uploads`, `ids-lost-in-a-checkpoint`, `no-deduplication` | Each patch alone, against the ported hostile host | All caught |
 | `chunks-of-ids-not-awaited`, `tokens-lost-in-a-checkpoint`, `overfull-release-given-up`, `closed-slot-passed-over`, `section-under-another-header`, `noise-follows-from-the-salt`, `partial-from-any-checkpoint`, `partial-before-its-last-close` | Each patch alone, against the enclave's test that it names | All caught |
 | Remade for nodes: both `grace-runs-`, `unlogged-chip-drafts`, `release-not-given-back`, `noise-redrawn`, `verdict-before-the-ledger`, `receipt-one-sync-early`, `hung-disk-not-noticed`, `empty-registers-count` | In one build, with each change behind a switch, against the test of a cluster that it names | All caught |
+| `ids-of-64-bits`; `no-deduplication` again | Each patch alone, against its test and its workload | Both caught |
+| `metric-counts-empty-records` | Alone, against its test | **Not shown.** Its first form only made the node refuse the count, so the test gave up waiting for a draft, before it compared anything. The second keeps the sum of first uses and repeats, and has not been seen to fail that comparison |
 
 None of this was a run of `make planted-bugs`, which builds the servers again for each patch. `old-vote-resumed` and `loss-reported-twice` were not remade. The first has a twin in `sound-disk-skips-the-join`, and nodes have no abandoned history to report again.
 The five other patches that name a workload were last played on Raft, and their workloads now run on nodes.
