@@ -995,6 +995,7 @@ components:
         share_within_bounds: { type: number, description: Of the counter that loses most to the bounds }
         most_cut: { type: [string, "null"], description: That counter }
         is_sampled: { type: boolean, description: "Whether phones draw their cohort, which those with version 0.1 of the SDK cannot" }
+        without_other: { type: array, items: { type: string }, description: "The dimensions that would need the cohort (other), and have no room for it" }
         misses_late_actions: { type: boolean, description: Whether its results have the caveat late_actions }
         limits:
           type: object

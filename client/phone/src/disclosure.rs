@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use privacy::Budget;
 use protocol::{Build, CheckedJob, CohortKey, Domain, Slot, decode, encode};
-use question::{Value, domain_name};
+use question::{OTHER, Question, Value, domain_name};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
@@ -125,7 +125,7 @@ impl PaddedDisclosure {
         for Answered { item, section, job, question, .. } in &agenda.answered {
             let mut cohorts = Vec::new();
             verified.offer.layout().read(&metered.record, *section, |cohort, counts| {
-                cohorts.push(Cohort::of(job, cohort, counts, &verified.known, question.rollup));
+                cohorts.push(Cohort::of(job, cohort, counts, &verified.known, question));
             });
             told.push((*item, metered.held_back.contains(&job.id()), cohorts));
             room += ANSWER_BYTES
@@ -160,12 +160,13 @@ impl PaddedDisclosure {
 }
 
 impl Cohort {
-    fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known, rollup: bool) -> Self {
+    fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known, question: &Question) -> Self {
         let positions = job.positions(cohort.number().unwrap_or_default());
         let labels = job.dimensions.iter().zip(positions).filter_map(|(dimension, position)| {
             let value = match dimension.domain {
                 Domain::Opaque => Value::Name(domain_name::unpack(cohort)?),
-                _ if rollup && position == dimension.domain.size() - 1 => Value::Name("(all)".into()),
+                _ if question.other_in(dimension) == Some(position) => Value::Name(OTHER.into()),
+                _ if question.rollup && position == dimension.domain.size() - 1 => Value::Name("(all)".into()),
                 _ => value_at(&dimension.domain, position, known)?,
             };
             Some((cut(&dimension.column), value))

@@ -176,7 +176,8 @@ impl Question {
             let values = dimension.domain.size() - u64::from(self.rollup);
             let place = value(dimension)
                 .and_then(|it| position(&dimension.domain, &it, lists))
-                .filter(|it| *it < values);
+                .filter(|it| *it < values)
+                .or_else(|| self.other_in(dimension));
             if place.is_none() {
                 placed = placed.min(at);
             }

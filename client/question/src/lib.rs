@@ -18,8 +18,8 @@ mod attachments;
 mod count;
 pub mod domain_name;
 mod expr;
+mod hints;
 mod notes;
-mod ranges;
 mod sample;
 mod sentence;
 mod term;
@@ -30,15 +30,15 @@ use std::{
     str::FromStr,
 };
 
-use protocol::Job;
+use protocol::{Dimension, Job};
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
     attachments::attachments,
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
+    hints::OPENS_ITS_OWN_TESTS,
     notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
-    ranges::OPENS_ITS_OWN_TESTS,
     sample::Sample,
     sentence::sentence,
     term::{Operation, Term},
@@ -48,6 +48,8 @@ pub use crate::{
 pub const WARNINGS: &str = "warnings";
 /// The table with one row, which describes the phone as it uploads.
 pub const CHECK_INS: &str = "check_ins";
+/// The label of the rows whose value a dimension does not list.
+pub const OTHER: &str = "(other)";
 
 /// What a phone computes for a job. What it does not use is left out of its text, so that older phones can read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +78,10 @@ pub struct Question {
     /// Whether a row waits until its UTC day has ended. The column `event_date` then says how many days ago that day was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole_days: bool,
+    /// As [`Notes::others`], in a question that is [for counting](Self::for_counting). Earlier phones would skip a job that had
+    /// this in its question.
+    #[serde(skip)]
+    pub others: Vec<String>,
 }
 
 impl Question {
@@ -89,6 +95,7 @@ impl Question {
             needs: BTreeMap::new(),
             sample: None,
             whole_days: false,
+            others: Vec::new(),
         }
     }
 
@@ -121,6 +128,12 @@ impl Question {
         let is_it =
             |name: &String| self.select.get(name).map_or(name == column, |it| *it == Expr::column(column));
         job.dimensions.iter().position(|it| is_it(&it.column))
+    }
+
+    /// The position of [`OTHER`] in `dimension`, if it has one.
+    pub fn other_in(&self, dimension: &Dimension) -> Option<u64> {
+        let last = dimension.domain.size().checked_sub(1 + u64::from(self.rollup));
+        last.filter(|_| self.others.contains(&dimension.column))
     }
 
     /// How many cohorts each row counts in: its own, and then one subtotal for each dimension that is rolled up.

@@ -5,7 +5,7 @@ use std::{
     ops::Not,
 };
 
-use protocol::{Hash, Job};
+use protocol::{Dimension, Hash, Job};
 use serde::{Deserialize, Serialize};
 
 use crate::{Question, Term};
@@ -54,6 +54,9 @@ pub struct Notes {
     /// percentile of or puts through a function. Its bounds and its tables were made for those.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub ranges: BTreeMap<String, (i64, i64)>,
+    /// The dimensions whose last position, but for a `ROLLUP`'s, is [`OTHER`](crate::OTHER). It takes each row that has no other.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub others: Vec<String>,
     /// The counts that phones send twice, so that what the caps cut off is measured.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub pairs: Vec<Pair>,
@@ -205,6 +208,16 @@ impl Notes {
         let schema_size = logged.schema_size.and(self.schema_size);
         let Self { renewal_of, compiler, least_schema, .. } = logged;
         Self { owner, renewal_of, compiler, schema_size, least_schema, ..self }
+    }
+
+    /// Whether `dimension` is one of the [`others`](Self::others).
+    pub fn has_other(&self, dimension: &Dimension) -> bool {
+        self.others.contains(&dimension.column)
+    }
+
+    /// How many values of its own `dimension` lists, in a job that may have a `rollup`.
+    pub fn listed(&self, dimension: &Dimension, rollup: bool) -> u64 {
+        dimension.domain.size().saturating_sub(u64::from(rollup) + u64::from(self.has_other(dimension)))
     }
 
     /// The size of schema from which on an app has all that the job reads, if the job says.

@@ -79,7 +79,7 @@ pub enum Caveat {
         /// Its greatest value then.
         to: i64,
     },
-    /// The schema has gained values that a dimension of the job does not list, so rows that have them are in no cohort.
+    /// The schema has gained values that a dimension of the job does not list, so rows that have them are in `(other)` or in no cohort.
     Unlisted {
         /// The dimension's name.
         column: String,
@@ -204,13 +204,13 @@ impl Caveat {
     /// dimension that lacks some of its values.
     pub fn outgrown(job: &Job, schema: &Schema) -> Vec<Self> {
         let Ok(question) = job.question.parse::<Question>() else { return Vec::new() };
-        let ranges = Notes::of(job).ranges;
+        let notes = Notes::of(job);
         let outgrown = schema.columns(&question.from).filter_map(|column| {
-            let &(from, to) = ranges.get(&column.name)?;
+            let &(from, to) = notes.ranges.get(&column.name)?;
             let (least, most) = column.values.ends();
             (least < from || to < most).then(|| Self::Outgrown { column: column.name.clone(), from, to })
         });
-        let unlisted = job.dimensions.iter().filter(|it| lacks_values(it, &question, schema));
+        let unlisted = job.dimensions.iter().filter(|it| lacks_values(it, &question, &notes, schema.columns(&question.from)));
         outgrown
             .take(MAX_OUTGROWN)
             .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))
@@ -293,7 +293,8 @@ impl Caveat {
                 .into(),
             Self::Unlisted { column } => format!(
                 "Unlisted values: the schema has gained values of {column} since this job was made. Rows that have them are \
-                 in none of its cohorts, so a sum of cohorts is a lower bound. Replace the job."
+                 in the cohort (other), unless the job or the phone's SDK is from before that. So a sum of cohorts is a lower \
+                 bound. Replace the job."
             ),
             Self::Outgrown { column, from, to } => format!(
                 "Outgrown: this job was made when {column} ran from {from} to {to} (names are numbered from 0), and the \

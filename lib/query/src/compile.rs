@@ -18,6 +18,7 @@ use crate::{
     nulls::is_ever_null,
     numbers::Numbers,
     options::{MAX_GROUPS, Options},
+    others::with_others,
     parse, quotes,
     revision::{Rules, stamped},
     sampling::Draft,
@@ -168,7 +169,7 @@ fn compile_by(rules: Rules, name: &str, sql: &str, schema: &Schema, earliest: Sl
     if Caveat::can_be_whole(&job) && Caveat::depends_on_apps(&job) {
         job.notes = Notes { schema_size: Some(schema.size()), ..Notes::of(&job) }.text();
     }
-    fitting(stamped(job, schema))
+    fitting(stamped(if rules == Rules::Present { with_others(job, schema) } else { job }, schema))
 }
 
 /// How many cohorts one phone's rows can fall in, subtotals aside, while its own columns stay as they are.

@@ -47,6 +47,7 @@ mod noise;
 mod nulls;
 mod numbers;
 mod options;
+mod others;
 mod paired;
 mod parse;
 mod plan;

@@ -25,8 +25,9 @@ pub struct Limit {
     /// Whether one table has it and another column.
     #[serde(skip)]
     is_paired: bool,
+    /// If the job groups by it, whether each such dimension has a position for other values.
     #[serde(skip)]
-    is_grouped: bool,
+    has_other: Option<bool>,
 }
 
 /// A column's range when a job was made.
@@ -85,11 +86,12 @@ impl Limit {
             }
         }
         let ranges = job.dimensions.iter().filter(|it| matches!(it.domain, Domain::Range { .. }));
-        let grouped = BTreeSet::from_iter(ranges.flat_map(|it| match question.select.get(&it.column) {
-            Some(key) => key.results(),
-            None => vec![it.column.as_str()],
+        let grouped = Vec::from_iter(ranges.flat_map(|it| {
+            let columns = question.select.get(&it.column).map_or(vec![it.column.as_str()], Expr::results);
+            let has_other = notes.has_other(it);
+            columns.into_iter().map(move |column| (column, has_other))
         }));
-        integers.extend(&grouped);
+        integers.extend(grouped.iter().map(|it| it.0));
         integers.retain(|it| !names.contains(it) && (notes.ranges.contains_key(*it) || !is_built_in(it)));
         let limit = |name: &&str| Self {
             column: (*name).into(),
@@ -99,7 +101,7 @@ impl Limit {
             is_paired: paired
                 .iter()
                 .any(|pair| pair.contains(name) && pair.iter().all(|it| integers.contains(it))),
-            is_grouped: grouped.contains(name),
+            has_other: grouped.iter().filter(|it| it.0 == *name).map(|it| it.1).min(),
         };
         integers.iter().map(limit).collect()
     }
@@ -117,7 +119,8 @@ impl Limit {
             ),
         };
         let others = [
-            (self.is_grouped, "Its row is in no cohort."),
+            (self.has_other == Some(true), "Later ones count its row in the cohort (other)."),
+            (self.has_other == Some(false), "Its row is in no cohort."),
             (self.is_paired, "A comparison with another column may miss how far beyond it is."),
             (self.is_tested_for_one, "Only 1 passes the job's test of it, and not 2."),
             (

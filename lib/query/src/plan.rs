@@ -14,6 +14,7 @@ use crate::{
     late,
     lives::Lives,
     noise::can_run_out,
+    others,
 };
 
 /// Standard deviations that the noise stays within, either way and one way, 19 times in 20.
@@ -48,6 +49,9 @@ pub struct Plan {
     /// The range of each column of integers that it reads, of those that the app gives.
     #[serde(default)]
     pub limits: BTreeMap<String, (i64, i64)>,
+    /// The dimensions that would need the cohort `(other)`, and have no room for it.
+    #[serde(default)]
+    pub without_other: Vec<String>,
     /// One for each kind of release, shortest first.
     pub releases: Vec<ReleasePlan>,
     /// What phones pay.
@@ -135,7 +139,8 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
     let (share_with_rows, again) =
         fleet.rows_of(schema, if question.from == CHECK_INS { WARNINGS } else { &question.from });
     let (limits, days) = (Limits::default(), f64::from(job.slots.days_touched()));
-    let values = |dimension: &Dimension| (dimension.domain.size() - u64::from(question.rollup)) as f64;
+    let notes = Notes::of(job);
+    let values = |dimension: &Dimension| notes.listed(dimension, question.rollup) as f64;
     let at_bounds = admission::spending::daily_rho_at_bounds(job) * days;
     let passes_budget = job.budget.is_some_and(|budget| at_bounds > budget.rho());
     let lives = (passes_budget && can_run_out(job)).then(|| Lives::of(job, schema, fleet));
@@ -155,6 +160,7 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         is_sampled: coverage::matters_to(job),
         misses_late_actions: late::misses_actions(job, &question),
         limits: Limit::of(job).into_iter().filter_map(limit).collect(),
+        without_other: others::lacking(job, &question, schema),
         releases: job
             .releases
             .iter()
@@ -163,7 +169,7 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         servers: ServersCost::of(job),
         phone: PhoneCost {
             life: job.budget,
-            renews: Notes::of(job).renews,
+            renews: notes.renews,
             without_meter: job.budget.map(|life| Budget::from_rho(at_bounds, life.delta)),
             uploads_afforded: lives.as_ref().and_then(|lives| lives.uploads_afforded(job)),
             share_held_back: lives.map_or(0.0, |lives| lives.share_held_back(job)),

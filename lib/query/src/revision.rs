@@ -26,7 +26,7 @@ use crate::{
 pub(crate) enum Rules {
     /// Those of the second revision, less what it plainly misread.
     Second,
-    /// It had no one rule for integers beyond their ranges.
+    /// It had no one rule for integers beyond their ranges, and no cohort for values that a job does not list.
     Third,
     Present,
 }

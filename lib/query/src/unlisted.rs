@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use protocol::{Dimension, Domain};
-use question::{Expr, Question, Value};
+use question::{Expr, Notes, Question, Value};
 
 use crate::{
-    Column, Schema, Values,
+    Column, Values,
     narrowing::giving,
     nulls::{is_ever_null, needs},
     set::Set,
@@ -23,15 +23,20 @@ struct Results<'a> {
     integers: Set,
 }
 
-/// Whether `schema` allows rows that pass the question's filter, and have NULL or a value that `dimension` does not list.
-pub(crate) fn lacks_values(dimension: &Dimension, question: &Question, schema: &Schema) -> bool {
+/// Whether `columns` allow rows that pass the question's filter, and have NULL or a value that `dimension` does not list.
+pub(crate) fn lacks_values<'a>(
+    dimension: &Dimension,
+    question: &Question,
+    notes: &Notes,
+    columns: impl Iterator<Item = &'a Column> + Clone,
+) -> bool {
     let own = Expr::column(&dimension.column);
     let (key, filter) = (question.select.get(&dimension.column).unwrap_or(&own), question.filter.as_ref());
-    let read = schema.columns(&question.from).filter(|column| key.columns().any(|it| it == column.name));
+    let read = columns.clone().filter(|column| key.columns().any(|it| it == column.name));
     let rows = Rows(read.map(|it| (it, Set::of([it.values.ends()]), it.optional)).collect());
     let mut results = Results::default();
     results.gather(key, rows.in_which(true, filter.unwrap_or(&Expr::ONE)));
-    let size = dimension.domain.size() - u64::from(question.rollup);
+    let size = notes.listed(dimension, question.rollup);
     let is_any_new = match &dimension.domain {
         Domain::Names(listed) => !results.names.is_subset(&listed.iter().collect()),
         // A long list is not in the job, but its length is, and a schema never loses a name.
@@ -42,7 +47,7 @@ pub(crate) fn lacks_values(dimension: &Dimension, question: &Question, schema: &
             .is_some_and(|(least, most)| least < *first || most.abs_diff(*first) >= size),
         Domain::Opaque => return false,
     };
-    is_any_new || is_ever_null(key, schema.columns(&question.from), filter)
+    is_any_new || is_ever_null(key, columns, filter)
 }
 
 impl<'a> Results<'a> {

@@ -32,14 +32,20 @@ impl Plan {
     fn left_out(&self) -> Option<Section> {
         let limit = |(column, (from, to)): (&String, &(i64, i64))| {
             format!(
-                "If an app records {column} beyond {from} to {to}, comparisons see that value, sums and functions take the \
-                 nearest end, and GROUP BY the column has no cohort for it. Earlier SDKs drop it."
+                "If an app records {column} beyond {from} to {to}, comparisons see that value, and sums and functions take the \
+                 nearer end. Earlier SDKs drop it."
             )
         };
         let late = "What a user does over three hours after a warning is left out, if it would lower a count or move the \
                     warning to another cohort. COUNTIF(was_reported) and COUNTIF(was_blocked) take such actions in.";
         let late = self.misses_late_actions.then(|| late.into());
-        let sentences: Vec<_> = self.limits.iter().map(limit).chain(late).collect();
+        let dropped = (!self.without_other.is_empty()).then(|| {
+            format!(
+                "A row is in no cohort if the job does not list its {}, since one for (other) would make the job too large.",
+                self.without_other.join(" or ")
+            )
+        });
+        let sentences: Vec<_> = self.limits.iter().map(limit).chain(dropped).chain(late).collect();
         (!sentences.is_empty()).then(|| Section { title: "Limits".into(), sentences })
     }
 

@@ -196,10 +196,3 @@ fn comparisons_see_an_integer_beyond_its_range_and_functions_take_the_nearest_en
     assert_eq!(plan.limits, [("ms".into(), (0, 20_000)), ("tries".into(), (0, 20))].into());
     assert!(plan.to_string().contains("ms beyond 0 to 20000"), "{plan}");
 }
-
-#[test]
-#[should_panic(expected = "it is in no cohort")]
-fn known_issue_an87_a_job_that_groups_by_an_integer_counts_one_beyond_its_range() {
-    let counted = count("tries, COUNT(*) FROM taps GROUP BY 1", &[("chat", 21, 40)]);
-    assert_eq!(counted, 1, "it is in no cohort");
-}

@@ -238,9 +238,9 @@ pub fn definition(job: &Job) -> String {
     let expr = |name: &String| question.select.get(name);
     let filter = question.filter.as_ref().map(|test| format!(", where {test}")).unwrap_or_default();
     lines.push(format!("counts     {}{filter}", question.from.replace('_', " ")));
-    for Dimension { column, domain } in &job.dimensions {
+    for dimension @ Dimension { column, .. } in &job.dimensions {
         let meaning = expr(column).map(|expr| format!(": {expr}")).unwrap_or_default();
-        lines.push(format!("by         {column} ({}){meaning}", values(domain, question.rollup)));
+        lines.push(format!("by         {column} ({}){meaning}", values(dimension, &notes, question.rollup)));
     }
     let selected = (1..).zip(&job.counters).filter(|(_, counter)| !notes.parts.contains(&counter.name));
     for (column, Counter { name, cap }) in selected {
@@ -333,13 +333,16 @@ fn state(job: &JobSummary) -> String {
     }
 }
 
-fn values(domain: &Domain, rollup: bool) -> String {
-    let count = domain.size() - u64::from(rollup);
-    let values = match domain {
+fn values(dimension: &Dimension, notes: &Notes, rollup: bool) -> String {
+    let count = notes.listed(dimension, rollup);
+    let mut values = match &dimension.domain {
         Domain::Opaque => "any registrable domain".into(),
         Domain::Names(names) if count <= 8 => names[..count as usize].join(", "),
         Domain::Range { first, .. } => format!("{first} to {}", i128::from(*first) + i128::from(count) - 1),
         _ => format!("{count} names"),
     };
+    if notes.has_other(dimension) {
+        values += ", or any other";
+    }
     if rollup { format!("{values}, and all together") } else { values }
 }

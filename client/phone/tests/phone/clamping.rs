@@ -103,10 +103,10 @@ fn sums_averages_percentiles_and_their_functions_take_the_nearest_end() {
 }
 
 #[test]
-fn a_value_has_no_cohort_but_its_own() {
+fn a_value_has_its_own_cohort_or_else_that_of_the_others() {
     let what = "ms, COUNT(*) AS n FROM scans GROUP BY ms";
-    assert_eq!(answer(what, &[7300, 4, i64::MAX, i64::MIN]), [0u64; 0]);
-    assert_eq!(sent(&mut compiled(what, &schema(8000)), &schema(5000), &[7300]), [1]);
+    assert_eq!(answer(what, &[7300, 4, i64::MAX, 40]), [3]);
+    assert_eq!(sent(&mut compiled(what, &schema(8000)), &schema(5000), &[7300, 7301]), [1]);
 }
 
 #[test]

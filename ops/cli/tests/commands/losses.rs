@@ -72,10 +72,8 @@ async fn play(jobs: &[(&str, &str, &str)], grown: Option<&str>, crowds: &[Crowd<
 /// Each job has two regions whose true counts differ. It reads the same in both, and so does coverage.
 #[tokio::test(flavor = "multi_thread")]
 async fn two_fleets_with_different_truths_give_the_same_releases() {
-    let grown = Schema::EXAMPLE.replace(r#""ios""#, r#""ios", "web""#);
     let (bounded, count) = ("max_groups_contributed = 1", "region, COUNT(*) FROM warnings GROUP BY 1");
-    let (android, web) =
-        (Crowd { platform: "android", ..PLAIN }, Crowd { own: &grown, platform: "web", ..PLAIN });
+    let android = Crowd { platform: "android", ..PLAIN };
     let cases = [
         ("h1", bounded, count, PLAIN, [("IN", &[(0, 5), (1, 5)][..]), ("BR", &[(1, 5); 2])]),
         ("kd13", bounded, count, PLAIN, [("ID", &[(1, 5); 3]), ("US", &[(1, 5); 30])]),
@@ -86,20 +84,13 @@ async fn two_fleets_with_different_truths_give_the_same_releases() {
             android,
             [("MX", &[(1, 5)]), ("NG", &[(1, 5); 2])],
         ),
-        (
-            "an2",
-            "days = 2",
-            "region, platform, COUNT(*) FROM warnings GROUP BY 1, 2",
-            web,
-            [("PH", &[(1, 5)]), ("DE", &[(1, 5); 2])],
-        ),
     ];
     let crowds = cases.iter().flat_map(|&(.., like, pair)| {
         // So that no region is withheld.
         let answering = pair.map(|(region, _)| Crowd { region, ..PLAIN });
         pair.map(|(region, warnings)| Crowd { region, warnings, ..like }).into_iter().chain(answering)
     });
-    let stage = play(&cases.map(|it| (it.0, it.1, it.2)), Some(&grown), &Vec::from_iter(crowds)).await;
+    let stage = play(&cases.map(|it| (it.0, it.1, it.2)), None, &Vec::from_iter(crowds)).await;
     for (name, .., pair) in cases {
         for report in [name, "coverage"].map(|it| read(&stage, &format!("get {it} 2"))) {
             let [one, other] = pair.map(|(region, _)| {
@@ -136,8 +127,7 @@ async fn known_issue_an16_a_count_beside_a_test_of_a_domain_has_every_phone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it reads 3.")]
-async fn known_issue_an2_kd31_jn28_a_running_job_counts_a_value_that_the_schema_gained() {
+async fn an2_kd31_jn28_a_running_job_counts_a_value_that_the_schema_gained() {
     let grown = Schema::EXAMPLE.replace(r#""android", "ios""#, r#""android", "ios", "web""#);
     let crowds = [PLAIN, Crowd { own: &grown, platform: "web", ..PLAIN }];
     assert_counts(

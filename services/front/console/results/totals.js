@@ -6,11 +6,17 @@ import { OUTGROWN, isRate, look, marksOf, marksOfRow } from "./states.js";
 /** A dimension with more values than this is known only by those that were released. */
 const MAX_SPELLED_OUT = 300;
 
-/** How many values the job's dimension number `at` has. `ROLLUP` adds one that stands for all the others. */
+/** The label of the rows whose value a dimension does not list. */
+const OTHER = "(other)";
+
+/** @type {(job: any, at: number) => boolean} */
+const hasOther = (job, at) => parsed(job.notes).others?.includes(job.dimensions[at].column) ?? false;
+
+/** How many values the job's dimension number `at` lists. It may also have a position for the others, and one for `ROLLUP`. */
 export function size(job, at) {
   const { domain } = job.dimensions[at];
   if (domain === "opaque") return Infinity;
-  return (domain.names?.length ?? (domain.range ?? domain.listed).count) - (parsed(job.question).rollup ? 1 : 0);
+  return (domain.names?.length ?? (domain.range ?? domain.listed).count) - (parsed(job.question).rollup ? 1 : 0) - (hasOther(job, at) ? 1 : 0);
 }
 
 /** Whether phones draw their cohort and weight it, or send whole days. */
@@ -47,9 +53,11 @@ export function isComparable(first, second) {
 /** The values of the job's dimension number `at` that are worth naming. */
 export function valuesOf(job, at, releases) {
   const [{ names, range }, length] = [job.dimensions[at].domain, size(job, at)];
-  if (length <= MAX_SPELLED_OUT && names) return names.slice(0, length);
-  if (length <= MAX_SPELLED_OUT && range) return Array.from({ length }, (_, n) => String(range.first + n));
-  return releasedValues(at, releases);
+  const released = releasedValues(at, releases);
+  const other = hasOther(job, at) && released.includes(OTHER) ? [OTHER] : [];
+  if (length <= MAX_SPELLED_OUT && names) return [...names.slice(0, length), ...other];
+  if (length <= MAX_SPELLED_OUT && range) return [...Array.from({ length }, (_, n) => String(range.first + n)), ...other];
+  return released;
 }
 
 export function releasedValues(at, releases) {

@@ -5,7 +5,7 @@ use std::{cmp::Ordering, mem::take};
 
 use protocol::{Dimension, Domain, Job};
 use query::{Caveat, Interval, Released};
-use question::{Expr, Formula, Notes, Order, Term, Value};
+use question::{OTHER, Row, Expr, Formula, Notes, Order, Term, Value};
 
 use crate::api::{Estimate, LabelledRow, ReleaseReport};
 
@@ -50,11 +50,19 @@ impl ReleaseReport {
                 count: &count,
                 measure: &measure,
             };
-            let passes = notes.having.as_ref().is_none_or(|test| released.passes(test));
-            let work_out = |term: &Term| {
-                if across.contains(&term) { summed(term, &row.labels) } else { released.work_out(term) }
+            // Nobody knows which values that label stands for.
+            let is_other = |name: &str| {
+                notes.others.iter().any(|it| it == name) && matches!(released.get(name), Some(Value::Name(it)) if it == OTHER)
+            };
+            let is_known = |term: &Term| notes.others.is_empty() || !term.dimensions().any(is_other);
+            let passes = notes.having.as_ref().is_none_or(|test| is_known(test) && released.passes(test));
+            let work_out = |term: &Term| match term {
+                _ if !is_known(term) => None,
+                _ if across.contains(&term) => summed(term, &row.labels),
+                _ => released.work_out(term),
             };
             let rank = |term: &Term| match term {
+                _ if !is_known(term) => None,
                 Term::Label(expr) => expr.value(&released, 0).map(|it| Rank::Label(it.into_owned())),
                 term => work_out(term).map(|it| Rank::Number(it.value)),
             };

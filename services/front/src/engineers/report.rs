@@ -1,11 +1,11 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use protocol::{CheckedJob, CohortKey, Day, Domain, Hash, Job, Release, Row, Scheduled};
+use protocol::{CheckedJob, CohortKey, Day, Dimension, Domain, Hash, Job, Release, Row, Scheduled};
 use query::{
     Caveat, Estimated, Estimator, Interval, Total, Z_95, coverage,
     days::{self, ByDay},
 };
-use question::{CHECK_INS, Formula, Measure, Notes, Question, Term, Value, domain_name};
+use question::{CHECK_INS, Formula, Measure, Notes, OTHER, Question, Term, Value, domain_name};
 
 use super::lacks::Exposure;
 use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Lack, Per, ReleaseReport};
@@ -27,6 +27,8 @@ pub(crate) struct Columns {
     is_bounded: Vec<bool>,
     notes: Notes,
     pub rollup: bool,
+    /// The dimensions in which some released row is [`OTHER`].
+    with_others: Vec<usize>,
 }
 
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
@@ -50,7 +52,7 @@ pub fn label_rows(
     numbers: Hash,
     Context { hours_missed, caveats, can_answer, coverage }: Context,
 ) -> Option<ReleaseReport> {
-    let (scheduled, columns) = (job.scheduled(release.slots)?, Columns::of(job));
+    let (scheduled, mut columns) = (job.scheduled(release.slots)?, Columns::of(job));
     let fits = |rows: &[Row]| {
         rows.is_sorted_by(|a, b| a.cohort < b.cohort)
             && rows.iter().all(|row| job.has_cohort(row.cohort) && row.values.len() == job.columns())
@@ -58,6 +60,7 @@ pub fn label_rows(
     if release.job != job.id() || !fits(&release.rows) || !fits(shown) {
         return None;
     }
+    columns.note_others(job, release.rows.iter().filter_map(|row| row.cohort.number()));
     let level_and_totals = |row: &Row| (columns.level(job, row.cohort), noisy(job, &scheduled, &row.values));
     let estimator = Estimator::new(job, release.rows.iter().map(level_and_totals));
     let mut report = ReleaseReport {
@@ -87,7 +90,7 @@ pub fn label_rows(
     report.set_shares(job, can_answer);
     for row in shown {
         // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
-        let Some(labels) = labels(job, domains, row.cohort, columns.rollup) else { continue };
+        let Some(labels) = labels(job, domains, row.cohort, &columns) else { continue };
         let (level, totals) = level_and_totals(row);
         let cohort = row.cohort.number().filter(|_| !job.is_opaque());
         let mut row =
@@ -156,6 +159,7 @@ impl Columns {
             is_bounded: Caveat::bounded_columns(job),
             rollup: question.is_some_and(|it| it.rollup),
             notes,
+            with_others: Vec::new(),
         }
     }
 
@@ -243,11 +247,27 @@ impl Columns {
         values
     }
 
-    /// How many combinations of values these `dimensions` of the job have.
+    /// How many combinations of values these `dimensions` of the job have. In a healthy fleet [`OTHER`] is empty, and so always
+    /// withheld. So it is one of a dimension's values only once a row has been [seen](Self::note_others) to have it.
     pub(super) fn cohorts(&self, job: &Job, dimensions: impl Iterator<Item = usize>) -> u64 {
         dimensions
-            .map(|at| job.dimensions[at].domain.size() - u64::from(self.rollup))
+            .map(|at| self.notes.listed(&job.dimensions[at], self.rollup) + u64::from(self.with_others.contains(&at)))
             .fold(1, u64::saturating_mul)
+    }
+
+    /// Notes the dimensions in which some of these released `cohorts` is [`OTHER`].
+    pub(super) fn note_others(&mut self, job: &CheckedJob, cohorts: impl Iterator<Item = u64>) {
+        for positions in cohorts.take_while(|_| !self.notes.others.is_empty()).map(|it| job.positions(it)) {
+            for (at, (dimension, position)) in job.dimensions.iter().zip(positions).enumerate() {
+                if self.is_other(dimension, position) && !self.with_others.contains(&at) {
+                    self.with_others.push(at);
+                }
+            }
+        }
+    }
+
+    fn is_other(&self, dimension: &Dimension, position: u64) -> bool {
+        self.notes.has_other(dimension) && position == self.notes.listed(dimension, self.rollup)
     }
 
     /// For rows that have labels in only the `kept` dimensions. One with no age has the mean of all its hours.
@@ -330,16 +350,20 @@ impl ReleaseReport {
 }
 
 /// A cohort's value in each dimension that is not rolled up. `None` if no honest phone names the cohort.
-fn labels(job: &CheckedJob, domains: &[Domain], cohort: CohortKey, rollup: bool) -> Option<Vec<Value>> {
+fn labels(job: &CheckedJob, domains: &[Domain], cohort: CohortKey, columns: &Columns) -> Option<Vec<Value>> {
     if job.is_opaque() {
         return Some(vec![Value::Name(domain_name::unpack(cohort)?)]);
     }
     let mut places: Vec<_> = domains.iter().zip(job.positions(cohort.number()?)).collect();
-    let is_rolled_up = |(domain, at): &(&Domain, u64)| rollup && at + 1 == domain.size();
+    let is_rolled_up = |(domain, at): &(&Domain, u64)| columns.rollup && at + 1 == domain.size();
     while places.last().is_some_and(is_rolled_up) {
         places.pop();
     }
-    places.iter().map(|place| value_at(place.0, place.1).filter(|_| !is_rolled_up(place))).collect()
+    let label = |(place, dimension): (&(&Domain, u64), &Dimension)| match columns.is_other(dimension, place.1) {
+        true => Some(Value::Name(OTHER.into())),
+        false => value_at(place.0, place.1).filter(|_| !is_rolled_up(place)),
+    };
+    places.iter().zip(&job.dimensions).map(label).collect()
 }
 
 fn value_at(domain: &Domain, position: u64) -> Option<Value> {

@@ -70,7 +70,9 @@ pub fn sum(
     }
     let is_kept = |name: &String| by.is_none_or(|names| names.contains(name));
     let kept: Vec<_> = (0..first.dimensions.len()).filter(|at| is_kept(&first.dimensions[*at])).collect();
-    let adding = Adding { job, columns: &Columns::of(job).keeping(&kept), kept: &kept };
+    let mut columns = Columns::of(job).keeping(&kept);
+    columns.note_others(job, releases.iter().flat_map(|(_, it)| it.every_row()).filter_map(|row| row.cohort));
+    let adding = Adding { job, columns: &columns, kept: &kept };
     let mut report = adding.report(releases, not_out, selection).ok_or(SumError::Nothing)?;
     if report.every_row().any(|row| row.lacks.contains(&Lack::Cohorts)) {
         report.caveats.push(Caveat::WithheldCohorts);

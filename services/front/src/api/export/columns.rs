@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::{Domain, Job};
 use query::{Caveat, Interval};
-use question::{Formula, Notes, Value};
+use question::{Formula, Notes, OTHER, Value};
 
 use crate::{
     api::{LabelledRow, Limit, Per, Rate, ReleaseReport, full_name},
@@ -96,6 +96,7 @@ pub(super) struct Cells<'a> {
     release: &'a ReleaseReport,
     job: Cell,
     caveats: Vec<String>,
+    others: Vec<String>,
     denominator: Cell,
     limits: Cell,
     headline: Cell,
@@ -183,6 +184,7 @@ impl<'a> Cells<'a> {
             release,
             job: text(release.job.to_string()),
             caveats: release.caveats.iter().map(Caveat::to_string).collect(),
+            others: Notes::of(job).others,
             denominator: text(release.coverage.denominator.code()),
             limits: text(limits.join(" ")),
             headline: text(release.headline().to_string()),
@@ -201,7 +203,11 @@ impl<'a> Cells<'a> {
             Source::HoursMissed => integer(release.hours_missed.into()),
             Source::Caveats => {
                 let own = row.beyond_bounds.map(|_| "beyond_bounds");
-                text(Vec::from_iter(self.caveats.iter().map(String::as_str).chain(own)).join(" "))
+                // A column of integers cannot hold that label.
+                let labels = release.dimensions.iter().zip(&row.labels);
+                let others = labels.filter(|(name, it)| self.others.contains(name) && matches!(it, Value::Name(it) if it == OTHER));
+                let own = own.map(String::from).into_iter().chain(others.map(|(name, _)| format!("other:{name}")));
+                text(Vec::from_iter(self.caveats.iter().cloned().chain(own)).join(" "))
             }
             Source::CanAnswer => Cell::Real(release.can_answer?.value),
             Source::CheckIns => integer(release.coverage.check_ins),
@@ -210,7 +216,8 @@ impl<'a> Cells<'a> {
             Source::Partial => flag(row.partial),
             Source::Limits => self.limits.clone(),
             Source::Headline => self.headline.clone(),
-            Source::Dimension { .. } => match row.labels.get(*at)? {
+            Source::Dimension { kind, .. } => match row.labels.get(*at)? {
+                Value::Name(_) if *kind == Kind::Integer => return None,
                 Value::Name(name) => text(name.as_str()),
                 Value::Integer(number) => Cell::Integer(*number),
             },

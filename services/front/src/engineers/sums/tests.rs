@@ -18,6 +18,7 @@ use crate::api::{
 };
 
 mod fleets;
+mod others;
 mod shares;
 
 const SCHEMA: &str = "column = [{ name = 'region', of = 'phone', from = 0, to = 2 }, \

@@ -1,6 +1,6 @@
-//! How a job counts an integer that lies beyond its column's range. See journal/integers-beyond-their-range.md.
+//! How a job counts a value that it was not made for. Its notes say, since earlier phones ignore those.
 //!
-//! A comparison sees the value as it is. Whatever else is worked out from it takes the nearer end of the range that the job was
+//! An integer can lie beyond its column's range: see journal/integers-beyond-their-range.md. A comparison sees it as it is. Whatever else is worked out from it takes the nearer end of the range that the job was
 //! made for, since the job's bounds and its tables of functions were made for that. Compilers leave some of this unsaid, so the
 //! question is rewritten to say it, from the job alone and before the fixed time begins (P7).
 
@@ -20,10 +20,11 @@ pub const OPENS_ITS_OWN_TESTS: u32 = 4;
 struct Hints {
     ranges: BTreeMap<String, (i64, i64)>,
     compiler: Option<u32>,
+    others: Vec<String>,
 }
 
 impl Question {
-    /// This question of `job`, as phones count it. For values within the job's ranges, nothing changes.
+    /// This question of `job`, as phones count it. For the values that the job was made for, nothing changes.
     pub fn for_counting(&self, job: &Job) -> Self {
         let (mut question, hints) =
             (self.clone(), serde_json::from_str::<Hints>(&job.notes).unwrap_or_default());
@@ -43,7 +44,7 @@ impl Question {
         for counter in &job.counters {
             question.select.get_mut(&counter.name).into_iter().for_each(|adds| hints.clamp(adds));
         }
-        question
+        Self { others: hints.others, ..question }
     }
 }
 
