@@ -166,7 +166,9 @@ impl Cohort {
             let value = match dimension.domain {
                 Domain::Opaque => Value::Name(domain_name::unpack(cohort)?),
                 _ if question.other_in(dimension) == Some(position) => Value::Name(OTHER.into()),
-                _ if question.rollup && position == dimension.domain.size() - 1 => Value::Name("(all)".into()),
+                _ if question.rollup && position == dimension.domain.size() - 1 => {
+                    Value::Name("(all)".into())
+                }
                 _ => value_at(&dimension.domain, position, known)?,
             };
             Some((cut(&dimension.column), value))

@@ -210,7 +210,10 @@ impl Caveat {
             let (least, most) = column.values.ends();
             (least < from || to < most).then(|| Self::Outgrown { column: column.name.clone(), from, to })
         });
-        let unlisted = job.dimensions.iter().filter(|it| lacks_values(it, &question, &notes, schema.columns(&question.from)));
+        let unlisted = job
+            .dimensions
+            .iter()
+            .filter(|it| lacks_values(it, &question, &notes, schema.columns(&question.from)));
         outgrown
             .take(MAX_OUTGROWN)
             .chain(unlisted.map(|it| Self::Unlisted { column: it.column.clone() }))

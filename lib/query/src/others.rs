@@ -23,7 +23,12 @@ pub(crate) fn with_others(job: Job, schema: &Schema) -> Job {
     }
     let standing = |job: &Job| {
         let is_sound = job.cohorts() <= 1 << 63 && with_short_lists(job).check_for(false).is_ok();
-        (is_sound, job.is_small(), admission::check_size(job).is_ok(), is_sound && admission::check_cost(job, []).is_ok())
+        (
+            is_sound,
+            job.is_small(),
+            admission::check_size(job).is_ok(),
+            is_sound && admission::check_cost(job, []).is_ok(),
+        )
     };
     if notes.others.is_empty() || standing(&wider) != standing(&job) { job } else { wider }
 }
@@ -44,8 +49,12 @@ pub(crate) fn lacking(job: &Job, question: &Question, schema: &Schema) -> Vec<St
         column
     };
     let (notes, read) = (Notes::of(job), question.columns(job));
-    let columns = Vec::from_iter(schema.columns(&question.from).filter(|it| read.contains(&*it.name)).map(grown));
-    let is_taken = |it: &Dimension| matches!(&it.domain, Domain::Names(names) if names.iter().any(|it| it == OTHER));
-    let lacks = |it: &&Dimension| !notes.has_other(it) && !is_taken(it) && lacks_values(it, question, &notes, columns.iter());
+    let columns =
+        Vec::from_iter(schema.columns(&question.from).filter(|it| read.contains(&*it.name)).map(grown));
+    let is_taken =
+        |it: &Dimension| matches!(&it.domain, Domain::Names(names) if names.iter().any(|it| it == OTHER));
+    let lacks = |it: &&Dimension| {
+        !notes.has_other(it) && !is_taken(it) && lacks_values(it, question, &notes, columns.iter())
+    };
     job.dimensions.iter().filter(lacks).map(|it| it.column.clone()).collect()
 }

@@ -13,7 +13,9 @@ impl question::Row for &Warning {
 }
 
 fn job_for(schema: &Schema, keys: &str, rest: &str) -> CheckedJob {
-    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {keys}, COUNT(*) FROM warnings {rest}");
+    let sql = format!(
+        "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {keys}, COUNT(*) FROM warnings {rest}"
+    );
     compile("a", &sql, schema, Slot(0)).unwrap().check_for(false).unwrap()
 }
 
@@ -73,7 +75,8 @@ fn the_question_does_not_speak_of_it() {
 #[test]
 fn a_job_goes_without_it_where_it_would_become_large_and_its_plan_and_its_results_say_so() {
     let with = |values: i64| {
-        let schema: Schema = format!("column = [{{ name = 'k', of = 'phone', from = 1, to = {values} }}]").parse().unwrap();
+        let schema: Schema =
+            format!("column = [{{ name = 'k', of = 'phone', from = 1, to = {values} }}]").parse().unwrap();
         (job_for(&schema, "k", "GROUP BY k"), schema)
     };
     let most = Vec::from_iter(1..1 << 20).partition_point(|values| with(*values).0.is_small()) as i64;

@@ -51,7 +51,7 @@ fn examples() -> Vec<(String, String)> {
 #[test]
 fn a_job_with_bounds_and_noise_of_its_own_means_what_it_says() {
     let job = job(BOUNDED).unwrap();
-    assert_eq!(job.notes, "");
+    assert_eq!(job.notes, r#"{"others":["model_version","region"]}"#);
     let is = |column, name| Expr::column(column).is_one_of(&[name]);
     let question = Question::of("warnings").filtered(is("link_category", "internal").negated());
     assert_eq!(job.question, question.selecting("reported", is("action", "reported")).text());
@@ -59,7 +59,7 @@ fn a_job_with_bounds_and_noise_of_its_own_means_what_it_says() {
     assert_eq!(job.budget, Some(Budget { epsilon: 3.2, delta: 2e-11 }));
     assert_eq!(job.slots, Slots::starting(MIDNIGHT, 28 * 24));
     let dimensions: Vec<_> = job.dimensions.iter().map(|it| (it.column.as_str(), it.domain.size())).collect();
-    assert_eq!(dimensions, [("model_version", 16), ("region", 250)]);
+    assert_eq!(dimensions, [("model_version", 17), ("region", 251)]);
     let counters: Vec<_> = job.counters.iter().map(|it| (it.name.as_str(), it.cap)).collect();
     assert_eq!(counters, [("warnings", 5), ("reported", 3)]);
     let kinds = job.releases.iter().map(|it| (it.length, it.share, &it.calibrations[&1].variances[..]));
@@ -180,7 +180,10 @@ fn a_filter_narrows_the_cohorts() {
         job(&select("", rest)).unwrap().dimensions.into_iter().map(|it| it.domain).collect();
     assert_eq!(
         domains,
-        [Domain::Range { first: 8, count: 2 }, Domain::Names(vec!["stranger".into(), "business".into()])]
+        [
+            Domain::Range { first: 8, count: 3 },
+            Domain::Names(["stranger", "business", "(other)"].map(String::from).into())
+        ]
     );
 }
 

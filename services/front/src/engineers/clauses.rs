@@ -5,7 +5,7 @@ use std::{cmp::Ordering, mem::take};
 
 use protocol::{Dimension, Domain, Job};
 use query::{Caveat, Interval, Released};
-use question::{OTHER, Row, Expr, Formula, Notes, Order, Term, Value};
+use question::{Expr, Formula, Notes, OTHER, Order, Row, Term, Value};
 
 use crate::api::{Estimate, LabelledRow, ReleaseReport};
 
@@ -52,7 +52,8 @@ impl ReleaseReport {
             };
             // Nobody knows which values that label stands for.
             let is_other = |name: &str| {
-                notes.others.iter().any(|it| it == name) && matches!(released.get(name), Some(Value::Name(it)) if it == OTHER)
+                notes.others.iter().any(|it| it == name)
+                    && matches!(released.get(name), Some(Value::Name(it)) if it == OTHER)
             };
             let is_known = |term: &Term| notes.others.is_empty() || !term.dimensions().any(is_other);
             let passes = notes.having.as_ref().is_none_or(|test| is_known(test) && released.passes(test));

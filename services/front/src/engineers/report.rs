@@ -251,7 +251,10 @@ impl Columns {
     /// withheld. So it is one of a dimension's values only once a row has been [seen](Self::note_others) to have it.
     pub(super) fn cohorts(&self, job: &Job, dimensions: impl Iterator<Item = usize>) -> u64 {
         dimensions
-            .map(|at| self.notes.listed(&job.dimensions[at], self.rollup) + u64::from(self.with_others.contains(&at)))
+            .map(|at| {
+                self.notes.listed(&job.dimensions[at], self.rollup)
+                    + u64::from(self.with_others.contains(&at))
+            })
             .fold(1, u64::saturating_mul)
     }
 
@@ -359,7 +362,8 @@ fn labels(job: &CheckedJob, domains: &[Domain], cohort: CohortKey, columns: &Col
     while places.last().is_some_and(is_rolled_up) {
         places.pop();
     }
-    let label = |(place, dimension): (&(&Domain, u64), &Dimension)| match columns.is_other(dimension, place.1) {
+    let label = |(place, dimension): (&(&Domain, u64), &Dimension)| match columns.is_other(dimension, place.1)
+    {
         true => Some(Value::Name(OTHER.into())),
         false => value_at(place.0, place.1).filter(|_| !is_rolled_up(place)),
     };

@@ -205,8 +205,11 @@ impl<'a> Cells<'a> {
                 let own = row.beyond_bounds.map(|_| "beyond_bounds");
                 // A column of integers cannot hold that label.
                 let labels = release.dimensions.iter().zip(&row.labels);
-                let others = labels.filter(|(name, it)| self.others.contains(name) && matches!(it, Value::Name(it) if it == OTHER));
-                let own = own.map(String::from).into_iter().chain(others.map(|(name, _)| format!("other:{name}")));
+                let others = labels.filter(|(name, it)| {
+                    self.others.contains(name) && matches!(it, Value::Name(it) if it == OTHER)
+                });
+                let own =
+                    own.map(String::from).into_iter().chain(others.map(|(name, _)| format!("other:{name}")));
                 text(Vec::from_iter(self.caveats.iter().cloned().chain(own)).join(" "))
             }
             Source::CanAnswer => Cell::Real(release.can_answer?.value),

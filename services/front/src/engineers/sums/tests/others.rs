@@ -12,13 +12,18 @@ const LISTED: [[u64; 2]; 4] = [[0, 0], [0, 1], [1, 0], [1, 1]];
 
 /// A release in which the cohorts at these `positions` each count 1,000.
 fn released(rest: &str, positions: &[[u64; 2]], schema_now: &str) -> (CheckedJob, ReleaseReport) {
-    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) platform, model, COUNT(*) AS n{rest}");
+    let sql = format!(
+        "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) platform, model, COUNT(*) AS n{rest}"
+    );
     let job = query::compile("a", &sql, &SCHEMA.parse().unwrap(), Slot(0)).unwrap().check_for(false).unwrap();
     let row = |at: &[u64; 2]| Row { cohort: job.cohort(at).into(), values: vec![1000, 1000, 1000, 0] };
     let mut rows = Vec::from_iter(positions.iter().map(row));
     rows.sort_by_key(|it| it.cohort);
     let release = Release { salt: Hash::default(), job: job.id(), slots: Day(0).slots(), rows };
-    let context = Context { caveats: Caveat::outgrown(&job, &schema_now.parse::<Schema>().unwrap()), ..Context::default() };
+    let context = Context {
+        caveats: Caveat::outgrown(&job, &schema_now.parse::<Schema>().unwrap()),
+        ..Context::default()
+    };
     let domains = Vec::from_iter(job.dimensions.iter().map(|it| it.domain.clone()));
     let report = label(&job, &domains, &release, Hash::default(), context).unwrap();
     (job, report)
@@ -59,8 +64,12 @@ fn it_is_never_taken_for_a_number() {
     let (job, report) = released(rest, &[[1, 1], [1, 2], [2, 3]], SCHEMA);
     let other = || Value::Name(OTHER.into());
     assert_eq!([&report.rows[1].labels[1..], &report.totals[0].labels], [[other()], [other()]]);
-    let measures = |row: &crate::api::LabelledRow| Vec::from_iter(row.measures.iter().map(|it| it.map(|it| it.value)));
-    assert_eq!(Vec::from_iter(report.rows.iter().map(measures)), [[Some(2000.0), Some(1000.0)], [None, Some(1000.0)]]);
+    let measures =
+        |row: &crate::api::LabelledRow| Vec::from_iter(row.measures.iter().map(|it| it.map(|it| it.value)));
+    assert_eq!(
+        Vec::from_iter(report.rows.iter().map(measures)),
+        [[Some(2000.0), Some(1000.0)], [None, Some(1000.0)]]
+    );
 
     let mut table = Table::default();
     table.add_rows(&job, &report).unwrap();
@@ -70,5 +79,8 @@ fn it_is_never_taken_for_a_number() {
         let own = row["caveats"].as_str().unwrap().split(' ').filter(|it| it.starts_with("other:"));
         format!("{} {} {}", row["platform"], row["model"], String::from_iter(own))
     });
-    assert_eq!(Vec::from_iter(exported), [r#""ios" 2 "#, r#""ios" null other:model"#, r#""(other)" null other:platform"#]);
+    assert_eq!(
+        Vec::from_iter(exported),
+        [r#""ios" 2 "#, r#""ios" null other:model"#, r#""(other)" null other:platform"#]
+    );
 }
