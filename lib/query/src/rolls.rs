@@ -183,8 +183,9 @@ fn regions_in(question: &Question) -> Vec<Value> {
 /// Those that an engineer's `job` by region lists.
 fn regions_of(job: &Job) -> Vec<Value> {
     let listed = job.question.parse().ok().and_then(|question: Question| {
-        let mut all = coverage::values(&job.dimensions[question.dimension_of(job, REGION)?].domain)?;
-        all.truncate(all.len().saturating_sub(question.rollup.into()));
+        let dimension = &job.dimensions[question.dimension_of(job, REGION)?];
+        let mut all = coverage::values(&dimension.domain)?;
+        all.truncate(Notes::of(job).listed(dimension, question.rollup) as usize);
         Some(all)
     });
     listed.unwrap_or_default()

@@ -256,3 +256,13 @@ fn a_logged_function_takes_the_nearer_end_or_else_its_result_says_that_it_may_no
         assert!(found == wanted || is_ambiguous && is_marked, "{sql}: {found:?}");
     }
 }
+
+/// A question compares only with constants.
+#[test]
+#[should_panic(expected = "20 is not above 15")]
+fn known_issue_an96_two_columns_that_are_both_beyond_their_ranges_are_compared_as_they_are() {
+    let job = job("0 AS k, COUNTIF(tries > drift) AS n FROM scans GROUP BY k").unwrap();
+    let scan = Row([None, Some(20), Some(15), None].map(|it| it.map(Value::Integer)));
+    let question = job.question.parse::<Question>().unwrap().for_counting(&job);
+    assert!(counted(&job, &question, &scan).is_some(), "20 is not above 15");
+}

@@ -44,7 +44,7 @@ const MARKS = {
 export const OUTGROWN = {
   name: "outgrown",
   words: "outgrown",
-  meaning: "The schema has values that this job does not list. Rows that have them are in none of its cohorts, nor in a sum of cohorts.",
+  meaning: "Some rows may have values that this job does not list. They are in the cohort (other), unless the job or the phone's SDK is from before that.",
 };
 
 /** The mark of a cohort in which so many uploads were over even the wide caps. */

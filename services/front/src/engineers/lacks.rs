@@ -22,7 +22,7 @@ pub enum Lack {
     Hours,
     /// That were withheld, and belong in this sum.
     Cohorts,
-    /// That the schema gained after the job was made.
+    /// That the job does not list. Earlier jobs and SDKs have no cohort for those.
     Values,
     /// That skip the job, or hold back from it.
     Phones,

@@ -28,7 +28,7 @@ pub(crate) struct Columns {
     notes: Notes,
     pub rollup: bool,
     /// The dimensions in which some released row is [`OTHER`].
-    with_others: Vec<usize>,
+    pub(super) with_others: Vec<usize>,
 }
 
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
@@ -112,12 +112,12 @@ pub fn label_rows(
             has_region: region.is_some(),
             is_of_check_ins: hours_missed == 0 && columns.by_day.is_none(),
         };
-        report.finish(
-            &mut row,
-            &columns,
-            exposure,
-            &[(Lack::Hours, hours_missed > 0), (Lack::Instalments, columns.by_day.is_some())],
-        );
+        let lacks = [
+            (Lack::Hours, hours_missed > 0),
+            (Lack::Instalments, columns.by_day.is_some()),
+            (Lack::Values, columns.is_of_others((0..).zip(&row.labels))),
+        ];
+        report.finish(&mut row, &columns, exposure, &lacks);
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
     let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
@@ -270,6 +270,11 @@ impl Columns {
                 }
             }
         }
+    }
+
+    /// Whether one of a row's `labels`, each with its dimension, is [`OTHER`]. Earlier SDKs send nothing there.
+    pub(super) fn is_of_others<'a>(&self, mut labels: impl Iterator<Item = (usize, &'a Value)>) -> bool {
+        labels.any(|(at, it)| self.with_others.contains(&at) && matches!(it, Value::Name(it) if it == OTHER))
     }
 
     fn is_other(&self, dimension: &Dimension, position: u64) -> bool {

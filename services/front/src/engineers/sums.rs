@@ -250,7 +250,7 @@ impl Adding<'_> {
         let is_unlisted = |at: usize| {
             report.caveats.contains(&Caveat::Unlisted { column: job.dimensions[at].column.clone() })
         };
-        let lacks_values = summed.clone().any(is_unlisted);
+        let lacks_values = summed.clone().any(|at| is_unlisted(at) || columns.with_others.contains(&at));
         let lacks_hours = days.is_none() && (report.hours_missed > 0 || has_gaps);
         // A release of hours in which nobody checked in withholds nothing.
         let with_uploads =
@@ -286,7 +286,7 @@ impl Adding<'_> {
             let lacks = [
                 (Lack::Hours, lacks_hours),
                 (Lack::Cohorts, cohorts < whole),
-                (Lack::Values, lacks_values),
+                (Lack::Values, lacks_values || columns.is_of_others(kept.iter().copied().zip(&row.labels))),
                 (Lack::Instalments, !is_final),
             ];
             let is_of_check_ins = days.is_none() && is_answered;

@@ -114,7 +114,11 @@ impl Truth {
     /// Each claim that `row` makes, and whether it is true. With them comes whether the row has silent phones.
     fn of(&self, report: &ReleaseReport, row: &LabelledRow) -> (Vec<(&'static str, bool)>, bool) {
         let label = |name: &str| report.dimensions.iter().position(|it| it == name).map(|at| &row.labels[at]);
-        let has = |name, value| label(name).is_none_or(|it| *it == Value::Integer(value));
+        // The jobs list two platforms.
+        let has = |name, value| match label(name) {
+            Some(Value::Name(other)) => name == "platform" && other == question::OTHER && value >= 2,
+            label => label.is_none_or(|it| *it == Value::Integer(value)),
+        };
         let is_own = |it: &Crowd| {
             has("region", it.region)
                 && has("platform", it.platform)

@@ -43,19 +43,15 @@ fn a_healthy_sum_has_no_mark_though_the_cohort_is_withheld() {
     assert_eq!(by_platform(&[], SCHEMA), [(2000, vec![]), (2000, vec![])]);
 }
 
-#[test]
-fn a_sum_has_it_where_it_was_released_and_then_lacks_it_where_it_was_not() {
-    assert_eq!(by_platform(&[[0, 2]], SCHEMA), [(3000, vec![]), (2000, vec![Lack::Cohorts])]);
-    assert_eq!(by_platform(&[[0, 2], [1, 2]], SCHEMA), [(3000, vec![]), (3000, vec![])]);
-}
-
 /// An earlier SDK leaves such rows out, and nothing measures how many phones have one.
 #[test]
-fn a_sum_over_a_column_that_the_schema_has_widened_is_a_lower_bound() {
+fn a_sum_has_it_and_is_a_lower_bound_once_it_is_released_or_the_schema_has_grown() {
     let lacking = |count| (count, vec![Lack::Values]);
-    let wider = SCHEMA.replace("to = 2", "to = 3");
-    assert_eq!(by_platform(&[], &wider), [lacking(2000), lacking(2000)]);
-    assert_eq!(by_platform(&[[0, 2], [1, 2]], &wider), [lacking(3000), lacking(3000)]);
+    assert_eq!(by_platform(&[[0, 2]], SCHEMA), [lacking(3000), (2000, vec![Lack::Cohorts, Lack::Values])]);
+    assert_eq!(by_platform(&[[2, 0], [2, 1]], SCHEMA), [(2000, vec![]), (2000, vec![]), lacking(2000)]);
+    assert_eq!(by_platform(&[], &SCHEMA.replace("to = 2", "to = 3")), [lacking(2000), lacking(2000)]);
+    let (_, report) = released(" FROM warnings GROUP BY ALL", &[[0, 1], [0, 2]], SCHEMA);
+    assert_eq!(Vec::from_iter(report.rows.iter().map(|it| it.estimates[1].at_least)), [false, true]);
 }
 
 #[test]
