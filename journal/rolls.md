@@ -45,4 +45,4 @@ We planned one more position in each dimension, `(other)`, for rows that have no
 - A dimension of two values grows by half, and so do its tables.
 - Released phones would still drop those rows, so `unlisted` would stay until another roll showed that they had gone.
 
-So a value that the schema gains is still marked, and an integer beyond its range is in no cohort of a job that groups by it, with no mark. The plan says so. `ROLLUP` counts such rows, and so does a `CASE` with an `ELSE`.
+`(other)` [was built later](a-cohort-for-other-values.md).
