@@ -1,8 +1,8 @@
 """Usage: rehearse.py [START ...]
 
-Takes earlier releases to the code in target/debug, under one unbroken load and as the manual says. This is `make upgrade-test`.
-Each release's own programs make and run its deployment. One that has Raft, or lacks TLS, goes by way of the bridge's.
-The folder stays if a check fails.
+Takes earlier releases to the code in target/debug, under one unbroken load and as the manual says.
+This is `make upgrade-test`. Each release's own programs make and run its deployment. One that has Raft, or lacks TLS,
+goes by way of the bridge's. The folder stays if a check fails.
 """
 
 import hashlib
@@ -201,7 +201,7 @@ def check_the_run(folder: Path, start: Start) -> None:
     attempts = (it["attempt"] for it in events if "attempt" in it)
     said_closed = {sealed_to[it["serial"]] for it in attempts if it["answer"] == "closed"}
     demand(said_closed <= {measurements[0]}, "a later build said `closed`, where it owes a verdict")
-    print(f"All {len(sealed_to)} uploads were counted once, by {len(set(measurements))} builds, and all releases came out.")
+    print(f"{len(sealed_to)} uploads were counted once, by {len(set(measurements))} builds. All releases came out.")
 
 
 def counted_serials(events: list[dict[str, Any]]) -> set[int]:
