@@ -318,7 +318,10 @@ impl Rows {
         self.rows.retain(|row| row.waiting != 0 || row.takes_late_actions());
         for row in &mut self.rows {
             for (cursor, told) in Cursor::SETTLED.iter().zip(&mut row.told) {
-                told.extend(row.telling.filter(|it| row.sealed & cursor.bit() != 0 && !told.contains(it)));
+                if let Some(latest) = row.telling.filter(|_| row.sealed & cursor.bit() != 0) {
+                    told.retain(|it| *it != latest);
+                    told.push(latest);
+                }
             }
             (row.sealed, row.first_upload) = (0, None);
         }

@@ -73,7 +73,14 @@ impl Question {
         lists: &impl Lists,
     ) -> Vec<Touched> {
         let (mut touched, steps) = (Vec::<Touched>::new(), LazyCell::new(|| self.steps()));
-        for row in rows.filter(|row| self.selects(row)) {
+        for row in rows {
+            if let Some(before) = row.as_counted().filter(|_| self.takes_back) {
+                self.correct(job, [&before, &row], lists, &mut touched);
+                continue;
+            }
+            if !self.selects(&row) {
+                continue;
+            }
             let earlier: Vec<_> =
                 iter::successors(row.as_counted(), Row::as_counted).filter(|it| self.selects(it)).collect();
             // Its place among an earlier upload's first rows is not known, and no count can be taken back.
@@ -110,6 +117,48 @@ impl Question {
         touched.retain(|it| it.counted_rows > 0);
         touched.sort_by_key(|it| Reverse(it.counted_rows));
         touched
+    }
+
+    /// Adds to each cohort what a row has gained there since it was last counted, and to the twins what it has lost.
+    fn correct<R: Row>(
+        &self,
+        job: &CheckedJob,
+        states: [&R; 2],
+        lists: &impl Lists,
+        touched: &mut Vec<Touched>,
+    ) {
+        let cohorts =
+            states.map(|row| self.cohorts(job, row, lists).filter(|_| self.selects(row)).unwrap_or_default());
+        for level in 0..self.levels(job) {
+            let own = [0, 1].map(|at| cohorts[at].get(level).copied().flatten());
+            for cohort in BTreeSet::from_iter(own.into_iter().flatten()) {
+                let change = |counter: &protocol::Counter| {
+                    let adds = self.select.get(&counter.name).unwrap_or(&Expr::ONE);
+                    let (adds, sign) = adds.twin_of().map_or((adds, 1), |it| (it, -1));
+                    let [before, now] = [0, 1].map(|at| {
+                        adds.integer(states[at], 0).filter(|_| own[at] == Some(cohort)).unwrap_or(0).max(0)
+                    });
+                    let is_cut = self.sample.as_ref().is_some_and(|it| it.is_cut(counter));
+                    if is_cut { 0 } else { (sign * (now - before)).clamp(0, u32::MAX.into()) as u32 }
+                };
+                let (changes, times) = (Vec::from_iter(job.counters.iter().map(change)), states[1].times());
+                if changes.iter().all(|it| *it == 0) {
+                    continue;
+                }
+                let place = touched.iter().position(|it| it.cell.cohort == cohort).unwrap_or_else(|| {
+                    let cell = Cell { cohort, counts: vec![0; job.counters.len()] };
+                    touched.push(Touched { cell, rows: 0, counted_rows: 0, level });
+                    touched.len() - 1
+                });
+                let to = &mut touched[place];
+                to.cell
+                    .counts
+                    .iter_mut()
+                    .zip(changes)
+                    .for_each(|(count, more)| *count = count.saturating_add(more.saturating_mul(times)));
+                to.counted_rows = to.counted_rows.saturating_add(times);
+            }
+        }
     }
 
     /// The numbers of earlier rows at which a row begins to add something else, in order. Only so many are heeded that the time

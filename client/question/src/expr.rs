@@ -91,6 +91,17 @@ impl Expr {
         }
     }
 
+    /// What a row adds to the counter of what is taken back from a counter of this. Earlier phones find it NULL.
+    pub fn twin(self) -> Self {
+        Self::Case(vec![(Self::Value(Value::Integer(0)), self)])
+    }
+
+    /// The expression whose [`twin`](Self::twin) this is.
+    pub(crate) fn twin_of(&self) -> Option<&Self> {
+        let Self::Case(cases) = self else { return None };
+        if let [(Self::Value(Value::Integer(0)), adds)] = &cases[..] { Some(adds) } else { None }
+    }
+
     /// Its value in `row`, before which `earlier` rows fell in the same cohort. `None` is NULL.
     pub fn value<'a>(&'a self, row: &'a impl Row, earlier: u32) -> Option<Cow<'a, Value>> {
         let integer = match self {

@@ -21,6 +21,7 @@ struct Hints {
     ranges: BTreeMap<String, (i64, i64)>,
     compiler: Option<u32>,
     others: Vec<String>,
+    takes_back: bool,
 }
 
 impl Question {
@@ -44,7 +45,7 @@ impl Question {
         for counter in &job.counters {
             question.select.get_mut(&counter.name).into_iter().for_each(|adds| hints.clamp(adds));
         }
-        Self { others: hints.others, ..question }
+        Self { others: hints.others, takes_back: hints.takes_back, ..question }
     }
 }
 

@@ -82,6 +82,9 @@ pub struct Question {
     /// this in its question.
     #[serde(skip)]
     pub others: Vec<String>,
+    /// Likewise, as [`Notes::takes_back`].
+    #[serde(skip)]
+    pub takes_back: bool,
 }
 
 impl Question {
@@ -96,6 +99,7 @@ impl Question {
             sample: None,
             whole_days: false,
             others: Vec::new(),
+            takes_back: false,
         }
     }
 

@@ -57,6 +57,9 @@ pub struct Notes {
     /// The dimensions whose last position, but for a `ROLLUP`'s, is [`OTHER`](crate::OTHER). It takes each row that has no other.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub others: Vec<String>,
+    /// Whether each count has a [twin](crate::Expr::twin), for what late actions take back.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub takes_back: bool,
     /// The counts that phones send twice, so that what the caps cut off is measured.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub pairs: Vec<Pair>,

@@ -154,6 +154,24 @@ pub(crate) fn unused<'a>(mut name: String, taken: impl Iterator<Item = &'a Strin
 impl Table<'_> {
     /// The aggregates that add up to `function`, each with its weight. Only a sum that may be negative has several.
     pub fn aggregate(self, function: &Function) -> Result<Vec<(Aggregate, i64)>> {
+        let mut parts = self.parts(function)?;
+        for at in (0..parts.len()).filter(|_| self.takes_back) {
+            let ((Aggregate::Count(count), weight), true) = (&parts[at], self.is_sampled) else {
+                return Err(SqlError::new(
+                    function.name.span(),
+                    "this cannot be taken back",
+                    "use counts and sums, with the default bounds",
+                ));
+            };
+            parts.push((
+                Aggregate::Count(Count { adds: count.adds.clone().twin(), ..count.clone() }),
+                -weight,
+            ));
+        }
+        Ok(parts)
+    }
+
+    fn parts(self, function: &Function) -> Result<Vec<(Aggregate, i64)>> {
         let only = match function.name.to_string().to_uppercase().as_str() {
             "AVG" => self.average(function),
             "PERCENTILE_CONT" => self.percentile(function),
@@ -165,7 +183,7 @@ impl Table<'_> {
 
     /// Whether `sql` is an aggregate that one counter holds.
     pub fn is_one_count(self, sql: &Sql) -> bool {
-        matches!(sql, Sql::Function(function) if self.count(function).is_ok())
+        !self.takes_back && matches!(sql, Sql::Function(function) if self.count(function).is_ok())
     }
 
     /// The positive values, less the negative ones. `None` if there can be none of those.

@@ -57,7 +57,11 @@ fn compile_by(rules: Rules, name: &str, sql: &str, schema: &Schema, earliest: Sl
         types::check(&statement, table)?;
     }
     let has_bounds = options.has_bounds || statement.results().any(has_settings);
-    let table = Table { is_sampled: !has_bounds && table.name != CHECK_INS, ..table };
+    let table = Table {
+        is_sampled: !has_bounds && table.name != CHECK_INS,
+        takes_back: options.notes.takes_back,
+        ..table
+    };
     let selection = Selection::of(&statement.items, &statement.groups, table)?;
     let Numbers { aggregates, counters, derived, having, order } =
         Numbers::of(&statement, &selection, table)?;

@@ -27,6 +27,8 @@ pub(crate) struct Table<'a> {
     pub tabulated: &'a RefCell<BTreeSet<String>>,
     /// Whether the job's counts are [sampled](crate::sampling), and so look at all of a phone's rows.
     pub is_sampled: bool,
+    /// Whether each count has a twin, for what late actions take back.
+    pub takes_back: bool,
     pub rules: Rules,
     /// Whether its values name cohorts, as those of keys do.
     pub makes_labels: bool,
@@ -60,6 +62,7 @@ impl<'a> Table<'a> {
                 budget,
                 tabulated,
                 is_sampled: false,
+                takes_back: false,
                 rules,
                 makes_labels: false,
                 aliases: &[],

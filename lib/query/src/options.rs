@@ -16,7 +16,8 @@ use crate::{
     parse::{number, text},
 };
 
-const NAMES: [&str; 11] = [
+const NAMES: [&str; 12] = [
+    "late_actions",
     "epsilon",
     "delta",
     "noise",
@@ -117,6 +118,7 @@ impl Options {
                 owner: words("owner")?,
                 description: words("description")?,
                 renews,
+                takes_back: get("late_actions").and_then(text) == Some("exact"),
                 ..Notes::default()
             },
         })

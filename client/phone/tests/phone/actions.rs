@@ -341,3 +341,34 @@ fn known_issue_ap72_a_phone_that_was_warned_on_one_day_is_in_uploads_once() {
     });
     assert_eq!(cells.sum::<usize>(), 1, "it is in uploads twice");
 }
+
+#[test]
+fn kd3_twins_take_back_what_a_late_action_moves() {
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, late_actions = 'exact') action, COUNT(*) FROM warnings GROUP BY 1";
+    let asked = query::compile("a", sql, &Schema::EXAMPLE.parse().unwrap(), protocol::Slot(0)).unwrap();
+    let mut totals = [0i64; 4];
+    for user in 0..240 {
+        let mut world = World::new([job_with("a", |job| {
+            (job.question, job.counters) = (asked.question.clone(), asked.counters.clone());
+            (job.dimensions, job.notes, job.max_cohorts) = (asked.dimensions.clone(), asked.notes.clone(), 1);
+        })]);
+        let mut phone = world.phone();
+        let id = phone.record(Event::from(warning(1)).at(world.time - 4 * HOUR)).unwrap();
+        for day in 0..4 {
+            if (day, user < 72, user < 96) == (0, true, true)
+                || (day, user < 72, user < 96) == (2, false, true)
+            {
+                phone.record_action(id, Action::Reported).unwrap();
+            }
+            for (cohort, counts) in world.collect(&mut phone).remove(0) {
+                totals[cohort as usize] += counts[0] as i64 - counts[1] as i64;
+            }
+            world.pass(24);
+        }
+    }
+    println!("TOTALS {totals:?}");
+    // A late action's upload draws one of its two cohorts, and doubles it. So the 24 are within 24 of exact.
+    assert!(
+        totals[0].abs_diff(144) <= 24 && totals[3].abs_diff(96) <= 24 && totals[0] < 168 && totals[3] > 72
+    );
+}

@@ -80,3 +80,29 @@ fn it_is_never_taken_for_a_number() {
         [r#""ios" 2 "#, r#""ios" null other:model"#, r#""(other)" null other:platform"#]
     );
 }
+
+/// Prints the width of each interval, as a share of its count, without twins and with them.
+#[test]
+fn twins_widen_intervals() {
+    for (what, eps) in [
+        ("action, COUNT(*) AS n", 1.0),
+        ("action, COUNT(*) AS n", 3.2),
+        ("action, region, COUNT(*) AS n", 3.2),
+    ] {
+        for size in [1_000, 10_000, 100_000, 600_000] {
+            let widths = ["", ", late_actions = 'exact'"].map(|option| {
+                let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = {eps}{option}) {what} FROM warnings GROUP BY ALL");
+                let job = query::compile("a", &sql, &Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap().check_for(false).unwrap();
+                let late = size / 50;
+                let values = if option.is_empty() { vec![size * 2 / 3, size, size * 95 / 100, 0] } else { vec![size * 2 / 3, size + late, late, size * 97 / 100, late, 0] };
+                let release = Release { salt: Hash::default(), job: job.id(), slots: Day(0).slots(), rows: vec![Row { cohort: 0.into(), values }] };
+                let domains = Vec::from_iter(job.dimensions.iter().map(|it| it.domain.clone()));
+                let row = label(&job, &domains, &release, Hash::default(), Context::default()).unwrap().rows.remove(0);
+                let found = if option.is_empty() { row.estimates[1].interval() } else { row.measures[0].unwrap() };
+                (found.high - found.low, job.is_small(), job.server_cost().cpu_seconds)
+            });
+            println!("WIDTH {what} {eps} {size}: {widths:.0?}");
+            assert!(widths[1].0 > widths[0].0);
+        }
+    }
+}
