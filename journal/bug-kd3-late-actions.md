@@ -27,4 +27,22 @@ Both are in commit `2b082bb4`, where the variable `TRY` picks one. 240 phones ea
 | `wait`: the job waits for the whole week in which the user may act | 144 | 96 | 240 | 180 h |
 
 The first counts a warning twice. The second is exact, but totals are promised within hours, and a job by `event_date` has no eighth day. A release is final and its counts cannot be negative, so any design that counts a warning before its last action has one of the first two errors.
-The only way out is a second counter for what is taken back, in new jobs. It would need new phones, a compiler and a front that subtract, and it adds that counter's noise to each count. We did not build it.
+The only way out is a second counter for what is taken back, in new jobs.
+
+## A third attempt: twins
+It is in commit `a7982cea`, as the option `late_actions = 'exact'`. Each count is compiled as a difference of two counters, as a sum that may be negative is, so the front needs no change. The twin's expression is NULL to earlier phones.
+A new phone adds to it what a warning has lost since it was last counted. Caps and the meter apply as to any counter.
+
+The same 240 phones read 136 and 88, in one run without noise. That is unbiased, but not exact: a late action touches two cohorts, and the phone draws one and doubles it.
+These are the widths of the front's interval for one cohort of `COUNT(*) … GROUP BY action`, from made-up totals of which 2% are taken back.
+
+| Warnings in the cohort | Epsilon 1, as it is | With twins | Epsilon 3.2, as it is | With twins | An error of 2% |
+|---|---|---|---|---|---|
+| 1,000 | 3,717 | 9,714 | 1,312 | 3,268 | 20 |
+| 10,000 | 4,427 | 10,387 | 2,221 | 4,127 | 200 |
+| 100,000 | 7,778 | 14,563 | 4,560 | 6,589 | 2,000 |
+| 600,000 | 15,267 | 21,661 | 13,714 | 15,941 | 12,000 |
+
+Twins gain only in cohorts of over about 100,000 warnings, so they cannot be the default. By region too, the job's cost to the aggregators went from 15 s to 26 s.
+As an option they would keep the caveat, since earlier SDKs send them nothing and no roll counts those. The counts would lose their rates for each 1,000, and averages and percentiles would be refused.
+And the exact numbers can be had without them: `COUNTIF(was_reported)`, `COUNTIF(was_blocked)`, and for those who did nothing, `COUNT(*) - COUNTIF(action <> 'none')`. No action lowers any of those counters. So we left twins out.
