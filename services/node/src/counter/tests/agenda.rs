@@ -1,10 +1,10 @@
-use configuration::{Group, Node, Triple};
+use configuration::{Node, Triple};
 use protocol::{Close, Closing, GroupId};
 use segment::NodeId;
 
 use super::world::*;
 use crate::counter::{
-    agenda::{Check, Needs, Task, root_for},
+    agenda::{Check, Count, Needs, Task, root_for},
     ranks::nodes_for,
 };
 
@@ -18,7 +18,31 @@ fn a_slot_waits_for_the_floor_and_for_every_segment_that_could_hold_it() {
     world.seal(&early, Some(1));
     assert_eq!(world.tasks(), [count(0, &[1], None)]);
     world.close(1, hours(0, 1), frozen(7));
-    assert_eq!(world.tasks(), []);
+    assert_eq!(world.due_tasks(), []);
+}
+
+#[test]
+fn a_count_begins_once_the_slot_before_is_closed_and_is_the_same_task_when_its_own_is_finished() {
+    let mut world = World::new(&[]);
+    let (first, second) = (world.open(0), world.open(1));
+    world.seal(&first, Some(1));
+    // This key is offered only for later hours, so each hour brings a close that needs no count.
+    world.offer(2, SHARD, BUILDS[0], 5);
+    world.pass(1);
+    world.close(2, hours(0, 1), frozen(0));
+    assert_eq!(world.tasks(), [count(0, &[1], None)]);
+    world.close(1, hours(0, 1), frozen(7));
+    let early = count(1, &[1], Some(7));
+    // There is no check either, which could log a loss.
+    assert_eq!((world.agenda().tasks.clone(), world.due_tasks()), (vec![early.clone()], vec![]));
+    assert_eq!(world.agenda().all_counted_below(), hour(1));
+    world.seal(&second, Some(1));
+    world.pass(2);
+    let empty = Close { key: key(2), slots: hours(1, 2), closing: frozen(0) };
+    assert_eq!(world.due_tasks(), [Task::Close(SHARD, vec![empty]), early.clone()]);
+    assert!(
+        [count(1, &[1, 2], Some(7)), count(1, &[1], Some(8))].iter().all(|other| other.id() != early.id())
+    );
 }
 
 #[test]
@@ -79,8 +103,8 @@ fn a_group_that_the_configuration_does_not_know_yet_keeps_its_batches() {
     world.pass(5);
     world.close(1, hours(0, 5), frozen(7));
     assert_eq!((world.tasks(), world.agenda().all_counted_below()), (vec![], hour(2)));
-    let of_replicas = Group { hosts: vec!["replica".into()], ..Group::default() };
-    world.configuration.document.groups.insert(new, of_replicas);
+    // One that it does not know and has drained was removed.
+    world.configuration.drained.insert(new);
     assert_eq!((world.tasks(), world.agenda().all_counted_below()), (vec![], hour(5)));
 }
 
@@ -98,6 +122,32 @@ fn a_release_is_drafted_until_it_is_charged_from_the_last_close_in_its_range() {
     assert_eq!(root_for(&world.catalog, world.catalog.key(&key(1)).unwrap().0, hours(0, 3)), Some(root(8)));
     world.charge(hours(0, 3), 1);
     assert_eq!(world.agenda().tasks, []);
+}
+
+#[test]
+fn a_slot_that_was_passed_over_is_counted_last_and_its_checkpoint_serves_from_then_on() {
+    let (mut world, passing) = (World::new(&[3]), |task| match task {
+        Task::Count(count) => Task::Count(Count { passes_over: true, ..count }),
+        other => other,
+    });
+    world.pass(3);
+    world.close(1, hours(0, 1), frozen(7));
+    world.stuck = vec![(key(1), hour(1))];
+    assert_eq!(world.tasks(), [count(1, &[1], Some(7)), passing(count(2, &[1], Some(7)))]);
+    // Or a count that began before the slot was given up would run on, and never log its close.
+    assert_ne!(passing(count(2, &[1], Some(7))).id(), count(2, &[1], Some(7)).id());
+    world.close(1, hours(2, 3), frozen(9));
+    assert_eq!(world.tasks(), [count(1, &[1], Some(9))]);
+    assert_eq!(world.agenda().all_counted_below(), hour(1));
+
+    world.close(1, hours(1, 2), frozen(8));
+    assert_eq!(root_for(&world.catalog, world.catalog.key(&key(1)).unwrap().0, hours(0, 3)), Some(root(8)));
+    world.pass(4);
+    assert_eq!(world.tasks()[0], count(3, &[1], Some(8)));
+    world.close(1, hours(3, 24), frozen(6));
+    // By now its digests are gone, so only the release keeps it.
+    world.pass(24 * 9);
+    assert_eq!(world.agenda().checkpoints.get(&root(8)), Some(&Needs::OF_A_RELEASE));
 }
 
 #[test]
