@@ -37,6 +37,7 @@ fn a_job_is_marked_if_an_action_can_lower_a_count_or_move_a_warning() {
 fn a_job_whose_counts_can_only_rise_is_not() {
     for rest in [
         "sender, COUNT(*) FROM warnings GROUP BY 1",
+        "COUNT(*) - COUNTIF(action <> 'none') FROM warnings",
         "region, COUNTIF(was_reported) / COUNT(*), COUNTIF(was_blocked OR score > 7) FROM warnings GROUP BY 1",
         "COUNT(*) FROM warnings WHERE action <> 'none' AND sender = 'group'",
         "SUM(IF(was_reported, score, 0)), COUNT(IF(was_blocked, 1, NULL)) FROM warnings",
