@@ -1,7 +1,6 @@
 //! A batch that was saved, and that no enclave can count.
 
 use anyhow::{Context, ensure};
-use deployment::Role;
 use protocol::Header;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use segment::{Ballot, Batch, Digest, NodeId, Open, ProcessId, Purpose, Record, Section, SegmentId};
@@ -13,7 +12,7 @@ use crate::{
 };
 
 /// Does what a faulty host might: it logs a whole segment, whose one section is not what an enclave sealed.
-async fn save_nonsense(stage: &Stage, header: Header) {
+pub async fn save_nonsense(stage: &Stage, header: Header) {
     save_section(stage, header, "nonsense".into()).await;
 }
 
@@ -23,7 +22,7 @@ pub async fn save_section(stage: &Stage, header: Header, sealed: transport::Byte
     let section = Section { header, digests: vec![Digest([0; 16])], sealed };
     let second = Batch::new(segment, Ballot::first(writer), Some(first.tip()), vec![section]).unwrap();
     let (deployment, mut stores) = (stage.cluster.deployment(), Vec::<NodeId>::new());
-    for (id, store) in stage.all(Role::Aggregator).iter().map(|node| store_of(stage, node)) {
+    for (id, store) in nodes(stage).map(|node| store_of(stage, node)) {
         for batch in [&first, &second] {
             store.put_batch(batch.name(), batch.bytes().clone(), Purpose::Write).await.unwrap();
         }
