@@ -34,6 +34,16 @@ fn from_259f7c71() {
     with_archive(ARCHIVE, Some("259f7c71"), |old| assert_it_opens_whole(old, &["gone"]));
 }
 
+#[test]
+fn phones_of_a628eab1_that_slept_through_the_migration_check_in() {
+    assert_sleeping_phones_check_in("a628eab1", "0.1.tar.xz", None);
+}
+
+#[test]
+fn phones_of_259f7c71_that_slept_through_the_migration_check_in() {
+    assert_sleeping_phones_check_in("259f7c71", "259f7c71.tar.xz", Some("raft"));
+}
+
 /// Every start of such a ledger replays versions of the configuration that had Raft groups.
 #[test]
 fn a_ledger_whose_disks_are_empty_or_end_before_the_migration_gets_its_log_back() {
@@ -81,6 +91,26 @@ fn assert_it_opens_whole(old: &Fixture, revoked: &[&str]) {
     assert_eq!(check_ins("weekly 2"), EARLIER_IN_THE_WEEK + CROWD + SDKS.len() as u64);
     assert_eq!(uploads_closed(old), old.seen("uploads.json").as_u64().unwrap() + SDKS.len() as u64);
     old.assert_nothing_is_set_aside();
+}
+
+/// They last heard from a Raft group ten days ago, and two have an upload for which they had no receipt. They run today's SDK.
+fn assert_sleeping_phones_check_in(commit: &str, archive: &str, part: Option<&str>) {
+    with_archive(ARCHIVE, Some(commit), |old| {
+        old.add_phones(archive, part);
+        let _up = old.site.up();
+        for name in ["waiting", "pending", "unconfirmed"] {
+            assert_eq!(old.phone(name, "fetch-tokens")["code"], "stocked", "{name}");
+            let phone = old.phone(name, "check-in");
+            assert_eq!(phone["code"], "saved", "{name}");
+            let newest = &phone["history"][0];
+            assert!(
+                newest["delivery"] == "SAVED" && newest["time"].as_u64() >= Some(old.now() / DAY * DAY),
+                "{phone}"
+            );
+        }
+        assert_eq!(old.phone("opted-out", "check-in")["code"], "opted-out");
+        old.assert_nothing_is_set_aside();
+    });
 }
 
 fn assert_the_settings_are_kept(old: &Fixture, revoked: &[&str]) {

@@ -60,24 +60,33 @@ pub fn with_archive(archive: &str, part: Option<&str>, test: impl FnOnce(&Fixtur
 
 impl Fixture {
     fn unpack(archive: &str, part: Option<&str>) -> Self {
-        let site = Site::empty();
-        let (mut tar, folder) = (Command::new("tar"), site.folder.path().to_str().unwrap());
+        let fixture = Self { site: Site::empty() };
+        fixture.extract(archive, part, part);
+        fixture
+    }
+
+    /// Brings in the phones of `archive`, or of its `part`, which must be of the same deployment at an earlier time.
+    pub fn add_phones(&self, archive: &str, part: Option<&str>) {
+        self.extract(archive, part, Some(&part.map_or("phones".to_owned(), |part| format!("{part}/phones"))));
+    }
+
+    fn extract(&self, archive: &str, part: Option<&str>, member: Option<&str>) {
+        let (mut tar, folder) = (Command::new("tar"), self.site.folder.path().to_str().unwrap());
         tar.args(["--extract", "--directory", folder, "--file"]).arg(repository("fixtures").join(archive));
-        run(tar.args(part.into_iter().flat_map(|part| ["--strip-components=1", part])));
+        run(tar.args(part.map(|_| "--strip-components=1")).args(member));
         let made_in = part.map_or(MADE_IN.to_owned(), |part| format!("{MADE_IN}/{part}"));
-        for path in paths_in(&site.path("tally-local")) {
+        for path in paths_in(&self.site.path("tally-local")) {
             if path.extension().is_some_and(|it| it == "toml" || it == "json") {
                 replace_in(&path, &made_in, folder);
             }
         }
-        for path in paths_in(&site.path("phones")) {
+        for path in paths_in(&self.site.path("phones")) {
             match path.file_name().unwrap().to_str().unwrap() {
                 "state" => vouch_for_state(&path),
                 "vault-path" => replace_in(&path, &made_in, folder),
                 _ => {}
             }
         }
-        Self { site }
     }
 
     /// What that release said before it was stopped, by the name of its file in `seen/`.
