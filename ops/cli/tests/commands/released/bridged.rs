@@ -98,10 +98,13 @@ fn assert_sleeping_phones_check_in(commit: &str, archive: &str, part: Option<&st
     with_archive(ARCHIVE, Some(commit), |old| {
         old.add_phones(archive, part);
         let _up = old.site.up();
-        for name in ["waiting", "pending", "unconfirmed"] {
+        // Nobody gives a verdict after seven days, so those two must tell their apps that they cannot know.
+        for (name, code) in
+            [("waiting", "saved"), ("pending", "earlier-lost"), ("unconfirmed", "earlier-lost")]
+        {
             assert_eq!(old.phone(name, "fetch-tokens")["code"], "stocked", "{name}");
             let phone = old.phone(name, "check-in");
-            assert_eq!(phone["code"], "saved", "{name}");
+            assert_eq!(phone["code"], code, "{name}");
             let newest = &phone["history"][0];
             assert!(
                 newest["delivery"] == "SAVED" && newest["time"].as_u64() >= Some(old.now() / DAY * DAY),
