@@ -30,3 +30,22 @@ It needs no route of its own: it waits until it has had each peer's news, which 
 ## The frozen fixtures
 The bridge's tests made them in 367 s, with its release build of the aggregator, which has the same bytes as `259f7c71`'s. The three take 295 MB, and 5.2 MB packed.
 Files that the killed commands had left half written named a temporary folder, and were taken out. The bridge changed no stored format, so its nodes need no fixture besides these.
+
+The first test of them read the second week's estimate, and found no row: its 205 uploads are under that job's threshold of 441. It now demands the release's exact number of check-ins.
+
+## The whole chain under load
+`make upgrade-test` used to stop its load before the nine days' wait. One load now spans every step, at 48 s a day and 20 check-ins a second.
+The fleets of `a628eab1` and `0a02a54c` cannot outlast a rotation of the tokens, so the bridge's plays for them, and their own SDKs check in at the end.
+
+Each start was played once, with debug builds on four cores of an overloaded machine, against this release as it then stood. Every upload was counted once, and every release came out.
+
+| From | By way of the bridge | Uploads |
+|---|---|---|
+| `a628eab1` | Yes | 23,748 |
+| `0a02a54c` on Raft | Yes | 23,748 |
+| `0a02a54c` on nodes | Yes, for TLS | 14,372 |
+| `259f7c71` on Raft | Yes | 19,017 |
+| `259f7c71` on nodes | No | 9,660 |
+| `2163fe1d` on nodes | No | 9,660 |
+
+The runs from `a628eab1` and from `259f7c71` on Raft came before the fall-back to plain HTTP and the enclave's requests for Raft were deleted.
