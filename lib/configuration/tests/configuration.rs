@@ -131,8 +131,7 @@ fn a_newer_format_is_refused_by_name_and_not_passed_over() {
     log.append(Entry::Config(ConfigEntry { format: FORMAT + 1, previous, ciphertext: "later".into() }));
     assert_eq!(log.history.require_readable(), Err(Unreadable::Newer(FORMAT + 1)));
 
-    let mut message = to_wire(&Document::default());
-    message[3] += 1;
+    let message = configuration::to_wire_in(FORMAT + 1, &Document::default());
     assert_eq!(from_wire::<Document>(&message), Err(Unreadable::Newer(FORMAT + 1)));
 }
 
@@ -192,4 +191,20 @@ fn a_shard_is_served_by_every_node_that_is_not_lost() {
     assert_eq!(document.partials_of(GroupId(1)), ["p1", "p3", "p4", "p5", "p6"]);
     assert_eq!(document.hosts_of(GroupId(2)), [""; 0]);
     assert_eq!(document.triple_of(5).unwrap().0, GroupId(2));
+}
+
+#[test]
+fn a_version_keeps_the_format_of_earlier_releases_until_the_fleets_size_is_set() {
+    let (key, mut history) = (Key::new(&[1; 32]), History::default());
+    for (phones, format) in [(None, 2), (400_000_000.try_into().ok(), 3), (None, 2)] {
+        let edited = Configuration {
+            document: Document { phones, ..Document::default() },
+            ..Configuration::default()
+        };
+        let (entries, _) = key.seal(&history.current().swap_for(edited.clone(), Hash::default()));
+        assert!(matches!(&entries[..], [Entry::Config(it)] if it.format == format));
+        history.apply(&key, entries[0].id(), &entries[0]);
+        assert_eq!(history.current().document, edited.document);
+        assert_eq!(serde_json::to_string(&edited.document).unwrap().contains("phones"), phones.is_some());
+    }
 }

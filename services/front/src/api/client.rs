@@ -92,6 +92,11 @@ impl Client {
         self.get("/api/time").await
     }
 
+    /// The guesses that plans go by unless they are given others. They have the size that the fleet is set to.
+    pub async fn fleet(&self) -> Result<query::Fleet, Error> {
+        self.get("/api/fleet").await
+    }
+
     /// Stores an aggregator binary and logs it.
     pub async fn publish_build(&self, binary: Bytes, commit: &str) -> Result<Published, Error> {
         let build = NewBuild { measurement: self.store(binary).await?, commit: commit.to_owned() };
@@ -126,6 +131,14 @@ impl Client {
     pub async fn schema(&self) -> Result<String, Error> {
         let text = self.call(Method::GET, "/api/schema.toml", Bytes::new()).await?;
         String::from_utf8(text.into()).map_err(|error| Error::Garbled(error.to_string()))
+    }
+
+    /// Those that the deployment had before, oldest first. A front that is still to be upgraded gives none.
+    pub async fn earlier_schemas(&self) -> Result<Vec<super::EarlierSchema>, Error> {
+        match self.call(Method::GET, "/api/earlier-schemas", Bytes::new()).await {
+            Err(error) if !error.is_transient() => Ok(Vec::new()),
+            answer => parse(&answer?),
+        }
     }
 
     /// The front's schema if it has all that the reader's `own` has, or else that one. A schema only grows, so a front that
