@@ -17,12 +17,18 @@ The number of buckets depends on the list's length, so the last page is read fir
 ## What it gained
 `cargo run -p enclave-host --example inquiries -- 18000000`, with and without `whole`. This is a debug build on a busy machine, with the pages in the kernel's cache.
 
-INQUIRIES_TABLE
+| | The first inquiry | Later ones: median; slowest | Memory grew by |
+|---|---|---|---|
+| The whole list, one run | 1.44 s | 1.4; 1.7 ms | 549 MiB |
+| Two pages, two runs | 1.11 and 1.16 s | 3.8; 15 ms | 15 and 16 MiB |
+| The aim | 2 s | 20 ms | 100 MB |
+
+The whole list makes its proofs by the new code here. The old code only looked them up.
 
 A node also keeps up to 64 pages of 1 MiB, which it shares with late retries, and 256 indexes.
 
 ## What failed
-- **The first version took 2.7 s of processor time**, with the writing of its files. The encoder wrote each bucket a byte at a time.
+- **The first version took 3.4 and 6.9 s** at a load of about 100, and later inquiries up to 79 ms. The encoder wrote each bucket a byte at a time. Without that, the whole example takes 1.6 s of user time, against 2.7.
 - **It hashed on the thread that gives receipts.** A proof used to be a look-up, and is now half a megabyte of hashing that anyone can ask for. It runs on other threads, four at a time.
 
 An index that its asker gave up on is kept, so a list that takes longer than 8 s to fetch is still finished by the next inquiries, unless one about another slot comes between.

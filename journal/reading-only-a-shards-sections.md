@@ -24,9 +24,16 @@ An outline follows from a header that its tip vouches for, so it stays true if t
 `tally bench --peak-hour 60000 --jobs 200 --tokens off`, with debug builds on four cores of a machine at a load of 80 to 90. Only processor time and bytes mean much there. One copy of the hour is 46 MB.
 The old programs are those of `2163fe1d`. The new ones also count in two stages, which moves this work and adds none.
 
-READING_TABLE
+| Triples | Programs | Read from files, MB | Nodes' CPU for an upload, µs | From the floor to the close, s |
+|---|---|---|---|---|
+| 1 | Old | 94 | 26 | 2.2 |
+| 1 | New | 47 | 20 | 0.3 |
+| 4 | Old | 377 | 67 | 1.3 |
+| 4 | New | 50 | 46 | 0.8 |
 
-Old programs read one copy for each count, and two nodes often made the same count.
+Each row is one run. The CPU includes twelve idle nodes' chores, which is much of it at this size. These runs came before shards had homes.
+
+Old programs read one copy for each count. We take the further factor of two for a second node making the same count, and did not check that.
 
 ## What changed from the design
 - **There is one way to read, and not two.** The design fell back on fetching whole batches from other triples. Here every store is asked for an excerpt, in order, so "every node lacks it" is still one loop. Only a store of an earlier release, which answers 404, is asked for whole batches.
@@ -37,5 +44,7 @@ Old programs read one copy for each count, and two nodes often made the same cou
 
 ## What it costs
 A counter now trusts another node's store to have followed the chain, where it used to check each batch itself. It cannot check what was skipped without the headers, which is the cost that we are avoiding. Hosts are trusted for that already, and the enclave still opens each section.
+
+Four of six nodes were moved from `2163fe1d` one at a time under load, and all 6,103 uploads were released exactly. So were 6,000 when nodes of `259f7c71` were all replaced with four hours uncounted.
 
 A store that lacks the next batch gives no excerpt at all, so an old disk cannot give a shorter answer. `lib/store/tests/excerpts.rs` flips each byte of a batch in turn.
