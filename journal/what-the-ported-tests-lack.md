@@ -35,6 +35,19 @@ This was done by reading alone. Nothing was run, so "would fail" below is an inf
 Some paths must also change. `nodes` takes `stage.rs` and `tap.rs` from `accidents`, and several of its tests of nodes begin with a Raft group, such as `op5_`, `op12_`, `op13_` and those on `with_its_only_triple_finished`.
 `SECURITY.md`, the threat model, the enclave's `measured.rs` and the control of D26 name Raft's tests or Raft.
 
+## Closed with the deletion of Raft's hosts
+| Gap | How |
+|---|---|
+| 1, 5, 6 | The ports took the names `attacks` and `accidents`, which those commands name, and `planted` moved |
+| 12 | `two_groups` makes two triples, and the five tests pass as they were. A node's token can still log another shard's hour as lost, so JO8 stays. `rs40_` now demands that a dead triple's coming slot is not lost, since no command need close it |
+| 13 | A group is added and another drained, where an upgrade did both. In `j3-` and `j4-` the upgrade waits for a triple that has not started. `j3-` reads each upload's build from its key's quote. Each scenario held in one run |
+| 15 | Two tests demand again that none of 40 views be refused, amid bare and amid encapsulated retries |
+| 16 | Files and entries are compared as lists. Only six kinds of line about failed calls are left out, of logs and of `problems` |
+| 17 | Each day's first receipts must come within 15 s, after which Raft called itself stalled |
+
+`op12_`, `op13_` and one `rc52_` drain the only triple by hand, since no command does. `op3_` and the other `rc52_` remove one triple of two. `op10_`, `op15_` and `op54_` were about successors and the way back, and are gone.
+The tests of gaps 15 to 17 passed twenty times each. No bug was planted for them, so they have not been seen to fail.
+
 ## What needs no port
 | Raft's test or assertion | Why |
 |---|---|
