@@ -215,10 +215,10 @@ on("last day", "a link keeps its release, though over 48 have come since", async
 });
 
 on("new schema", "an open page marks its numbers once the schema has outgrown their job", async (page) => {
-  await open(page, "platforms", { count: "n" });
-  assert.doesNotMatch(await page.locator("main").innerText(), /gained values of platform/);
+  await open(page, "models", { count: "n" });
+  assert.doesNotMatch(await page.locator("main").innerText(), /made when model_version ran/);
   const file = `${process.env.TALLY_DIR}/../grown.toml`;
-  await writeFile(file, tally("schema", "show").replace('"ios"]', '"ios", "watch"]').replace("[75, 25]", "[75, 24, 1]"));
+  await writeFile(file, tally("schema", "show").replace("to = 16\n", "to = 17\n"));
   tally("schema", "apply", file);
-  await see(page, "gained values of platform");
+  await see(page, "made when model_version ran from 1 to 16");
 });

@@ -19,7 +19,7 @@ use crate::{
 const DATED: &str =
     "event_date, platform, COUNT(*) AS n FROM warnings GROUP BY ALL HAVING n > 7 ORDER BY n DESC LIMIT 3";
 /// These have no noise.
-const EXACT: [(&str, &str, &str); 5] = [
+const EXACT: [(&str, &str, &str); 6] = [
     ("dated", "days = 7", DATED),
     ("hourly", "days = 3, releases = '1h'", "COUNT(*) AS n FROM check_ins"),
     (
@@ -28,6 +28,7 @@ const EXACT: [(&str, &str, &str); 5] = [
         "model_version, COUNTIF(warnings_seen > 0) AS warned, warned / COUNT(*) AS share, ROUND(share, 1) AS rounded, \
          COUNT(*) / 24 AS hourly, 2000 * warned / COUNT(*) AS warned_per_1000 FROM check_ins GROUP BY ALL",
     ),
+    ("models", "days = 5", "SUM(model_version) AS n FROM check_ins"),
     ("regions", "days = 5", "region, COUNT(*) AS n FROM warnings GROUP BY ALL"),
     ("platforms", "days = 5", "model_version, platform, COUNT(*) AS n FROM warnings GROUP BY ALL"),
 ];
