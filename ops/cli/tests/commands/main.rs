@@ -38,6 +38,7 @@ mod newcomers;
 mod operating;
 mod outages;
 mod outsiders;
+mod planning;
 mod plumbing;
 #[path = "../private_folder/mod.rs"]
 mod private_folder;

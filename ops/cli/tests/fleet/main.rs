@@ -11,6 +11,7 @@ mod outages;
 mod overtime;
 mod phones;
 mod random;
+mod regions;
 mod rollbacks;
 mod rolling;
 mod run;

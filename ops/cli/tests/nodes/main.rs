@@ -6,6 +6,7 @@ mod counting;
 mod disks;
 mod draining;
 mod fleets;
+mod homes;
 mod inquiries;
 mod keys;
 mod losses;
