@@ -36,6 +36,19 @@ A front gave a batch to a second node 60 ms after it was overdue, and its first 
 
 A front also keeps 16 connections open to each distant node. A node's own links to stores and keepers are kept warm by its region's traffic, and by nothing else.
 
+## What they gained
+These are single runs of `tally fleet --fronts 3` at 400 check-ins a second for 20 to 30 s, with sites 70 ms apart and no tokens. The `dev` profile ran on four cores, with the phones, of a machine whose load was 40 to 60. No promise was broken in any.
+
+| | Each front's share | Copies saved for a check-in | Median, ms | p99 | Longest gap in receipts |
+|---|---|---|---|---|---|
+| `2163fe1d`, with one relay | 91, 5 and 4% | 1.030 | 269 | 1,303 | 349 |
+| Regions | A third each | 1.001 | 195 | 1,208 | 383 |
+| The same, with one node stopped for 300 ms of every 400, for 8 s | A third each | 1.013 | 208 | 1,227 | 419 |
+| The same, with a region silent for 12 s, and back with empty disks | | | 199 | 437 | 182 |
+
+An earlier pair, at a load of 90, had medians of 258 and 201, and p99s of 522 and 1,218. **So the p99 misses its aim of 350 ms.** Every run has some check-ins of about 1.3 s, before and after. We have not traced them, and they decide the p99 whenever they exceed one in a hundred.
+The changes were not measured apart, nor at the target's rate, and the stall that one slow node caused on 31 machines has not been traced.
+
 ## The round trips
 This section and the next are from `6e780f4e`, which had a standby issuer and none of the two changes above.
 
