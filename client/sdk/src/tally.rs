@@ -1,7 +1,6 @@
 //! The one object that an app holds: opening it, and the user's choices.
 
 use std::{
-    io,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicU64},
@@ -12,10 +11,11 @@ use std::{
 use phone::{Config, Phone, Schema, WarningId};
 
 use crate::{
-    Deployment, Https, TallyError, Upload, Vault,
+    Deployment, Https, TallyError, Upload, Vault, Verification,
     folder::Folder,
     history,
     schedule::{now, on_since},
+    steps::tidy_history,
     store::{Store, lock},
     vault::vault_in_home,
     withdrawals::Withdrawals,
@@ -77,12 +77,13 @@ impl Tally {
         encapsulate: bool,
         vault: Option<Arc<dyn Vault>>,
     ) -> Result<Self, TallyError> {
-        let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
-        let config = deployment.config.clone().with_schema(schema.clone());
-        let config = if encapsulate { config.encapsulating() } else { config };
+        let (config, schema) = deployment.configure(&schema, encapsulate)?;
         let (given, mut folder) = (&folder, Folder::claim((&folder).into())?);
         folder.vault = if vault.is_some() { vault } else { vault_in_home(&mut folder, given)? };
         let mut phone = Phone::open(config.clone(), folder.clone())?;
+        if deployment.is_sandbox {
+            phone.backdate_installation()?;
+        }
         // A day on which the app could have recorded counts in every rate, whether or not it does record, or check in.
         phone.note_on(on_since(), now()).ok();
         if phone.is_opted_out() {
@@ -105,7 +106,7 @@ impl Tally {
             stored_domains_choice,
         };
         // Opening may have ended an upload, and the app may have been killed while it turned domains off.
-        tally.tidy_history(&tally.store.phone()).ok();
+        tidy_history(&tally.store.phone(), &tally.folder).ok();
         Ok(tally)
     }
 
@@ -134,7 +135,7 @@ impl Tally {
         }
         *stored = None;
         let named = phone.name_domains(on);
-        self.tidy_history(&phone)?;
+        tidy_history(&phone, &self.folder)?;
         named?;
         *stored = Some(phone.names_domains());
         Ok(())
@@ -184,6 +185,13 @@ impl Tally {
         Ok(history::read(&self.folder))
     }
 
+    /// What the phone verified when it last read the ledger, to show to the user. It makes no request. There is nothing before
+    /// the first reading, or after an opt-out.
+    pub fn verification(&self) -> Option<Verification> {
+        let facts = self.store.phone().facts();
+        facts.map(Verification::from)
+    }
+
     /// Checkpoints that the log should not have signed, each a JSON document for `tally audit evidence`.
     /// They say nothing of what the phone counted.
     pub fn evidence(&self) -> Result<Vec<String>, TallyError> {
@@ -193,14 +201,6 @@ impl Tally {
 }
 
 impl Tally {
-    /// Notes the uploads that ended outside a check-in. Once the user has turned domains off, none that never left may stay.
-    fn tidy_history(&self, phone: &Phone<Folder>) -> io::Result<()> {
-        phone.fates().iter().for_each(|it| self.note_fate(*it));
-        let has_withdrawn = phone::Storage::read(&mut self.folder.clone(), phone::File::NoDomains)?
-            .is_some_and(|it| it.is_empty());
-        if has_withdrawn { history::forget_unsent(&self.folder) } else { Ok(()) }
-    }
-
     /// The phone, for a caller whose timing the operator can see. He can also send the user a link, so a pause for the
     /// lock must not tell him what the app did about it. During a session, no write of a warning holds that lock.
     pub(crate) fn phone_in_fixed_time(&self) -> MutexGuard<'_, Phone<Folder>> {

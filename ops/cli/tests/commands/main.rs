@@ -38,6 +38,7 @@ mod newcomers;
 mod operating;
 mod outages;
 mod outsiders;
+mod planning;
 mod plumbing;
 #[path = "../private_folder/mod.rs"]
 mod private_folder;
@@ -55,6 +56,8 @@ mod routes;
 mod running;
 mod sdk;
 mod sdk_libraries;
+mod sdk_packages;
+mod sdk_sandbox;
 mod sick_fronts;
 mod sick_peers;
 mod sicknesses;
