@@ -22,7 +22,7 @@ use crate::{
     Binaries, Group, Machine, NodeStatus, Operator, Phase, Role, Survey,
     extend::{Editing, groups_of},
     survey::{follow_to_the_end, lacks_group, persist},
-    triples::{require_runs_on_nodes, triples_of},
+    triples::triples_of,
 };
 
 /// Phones are offered the first build a moment after `tally build publish` has returned.
@@ -126,7 +126,6 @@ impl Survey {
         binary: Bytes,
         commit: &str,
     ) -> Result<Vec<Group>> {
-        require_runs_on_nodes(&binary)?;
         let build = Hash::of(&binary);
         ensure!(!self.config.retired.contains(&build), "build {} is retired for good", build.short());
         let publish = || async {
@@ -215,6 +214,29 @@ impl Survey {
             }
             self.look_again().await?;
         }
+    }
+
+    /// Gives every group that is not drained `count` shards, and so every later one too. Returns the day for which the new shards
+    /// wait, if tokens have been offered others until then.
+    pub async fn split(&mut self, count: u32) -> Result<Option<Day>> {
+        let most = configuration::MAX_SHARDS_PER_GROUP;
+        ensure!((1..=most).contains(&count), "a group can have from 1 to {most} shards");
+        self.configure(|_, config| {
+            let have = config.document.shards_per_group();
+            ensure!(count >= have, "each group has {have} shards already, and they cannot be joined again");
+            ensure!(
+                config.document.can_be_split(),
+                "a group's number is too high to leave room for further shards"
+            );
+            config.align_shards(count);
+            Ok(())
+        })
+        .await?;
+        follow_to_the_end(&self.ledger, &mut self.catalog).await?;
+        let lacks_one = |(_, lineup): &(Day, Lineup)| {
+            self.config.undrained_groups().any(|(shard, _)| lineup.iter().all(|it| it.0 != shard))
+        };
+        Ok(self.settled_days().filter(lacks_one).last().map(|(day, _)| Day(day.0 + 1)))
     }
 
     /// Has offers leave `groups` out for good. Waits for the first that does, unless that is
@@ -523,6 +545,6 @@ impl Survey {
 
 impl Group {
     fn addresses(&self) -> Vec<String> {
-        self.machines.iter().map(|machine| machine.address.clone()).collect()
+        self.machines.iter().map(crate::regions::place_of).collect()
     }
 }

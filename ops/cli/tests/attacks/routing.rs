@@ -40,7 +40,7 @@ fn bundles(peephole: &Peephole) -> Vec<Batch> {
 }
 
 #[test]
-fn each_group_has_a_front_of_its_own_and_each_phone_gets_its_own_receipt() {
+fn the_fronts_take_turns_with_each_groups_bundles_and_each_phone_gets_its_own_receipt() {
     let (operator, peepholes) = prepare(2, 3);
     open(&operator);
     let relay = relay(&operator);
@@ -60,11 +60,17 @@ fn each_group_has_a_front_of_its_own_and_each_phone_gets_its_own_receipt() {
     });
     // A slow machine makes the relay hedge, so a few quiet moments are allowed for.
     let sent = [0, 1].map(|group| operator.uploads_to(group, (0..6).map(|_| vec![])));
-    until("each group's uploads to go by its home front alone", || {
+    until("each front to carry every third upload of each group, and no other", || {
         peepholes.iter().for_each(|peephole| drop(peephole.take()));
         let all_answered = sent.iter().flatten().all(|upload| send(&operator, upload));
         let carried = peepholes.iter().map(|peephole| bundles(peephole).concat());
-        all_answered && carried.eq([sent[0].clone(), sent[1].clone(), vec![]])
+        let carried = Vec::from_iter(carried);
+        let is_a_turn = |uploads: &[Bytes], turn: usize| {
+            let of_the_group =
+                |all: &Vec<Bytes>| Vec::from_iter(all.iter().filter(|it| uploads.contains(it)).cloned());
+            carried.iter().any(|all| of_the_group(all) == [uploads[turn].clone(), uploads[turn + 3].clone()])
+        };
+        all_answered && sent.iter().all(|uploads| (0..3).all(|turn| is_a_turn(uploads, turn)))
     });
     operator.end_first_hour();
     assert_eq!(uploads(&operator.census().unwrap()), once_each(0..40));

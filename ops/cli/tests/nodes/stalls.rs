@@ -1,7 +1,6 @@
 //! A batch that was saved, and that no enclave can count.
 
 use anyhow::{Context, ensure};
-use deployment::Role;
 use protocol::Header;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use segment::{Ballot, Batch, Digest, NodeId, Open, ProcessId, Purpose, Record, Section, SegmentId};
@@ -13,7 +12,7 @@ use crate::{
 };
 
 /// Does what a faulty host might: it logs a whole segment, whose one section is not what an enclave sealed.
-async fn save_nonsense(stage: &Stage, header: Header) {
+pub async fn save_nonsense(stage: &Stage, header: Header) {
     save_section(stage, header, "nonsense".into()).await;
 }
 
@@ -23,7 +22,7 @@ pub async fn save_section(stage: &Stage, header: Header, sealed: transport::Byte
     let section = Section { header, digests: vec![Digest([0; 16])], sealed };
     let second = Batch::new(segment, Ballot::first(writer), Some(first.tip()), vec![section]).unwrap();
     let (deployment, mut stores) = (stage.cluster.deployment(), Vec::<NodeId>::new());
-    for (id, store) in stage.all(Role::Aggregator).iter().map(|node| store_of(stage, node)) {
+    for (id, store) in nodes(stage).map(|node| store_of(stage, node)) {
         for batch in [&first, &second] {
             store.put_batch(batch.name(), batch.bytes().clone(), Purpose::Write).await.unwrap();
         }
@@ -36,7 +35,7 @@ pub async fn save_section(stage: &Stage, header: Header, sealed: transport::Byte
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_slot_that_cannot_be_counted_holds_up_its_shard_until_the_operator_gives_it_up() {
+async fn a_slot_that_cannot_be_counted_stays_open_until_the_operator_gives_it_up() {
     let stage = Stage::start().await;
     let give_up = |hour| format!("group give-up 0 {}", slot(hour).0);
     let mut saved = Vec::new();
@@ -54,7 +53,7 @@ async fn a_slot_that_cannot_be_counted_holds_up_its_shard_until_the_operator_giv
     })
     .await;
     assert!(stage.tally(&give_up(1)).unwrap_err().contains("is closed already"));
-    assert!(stage.tally(&give_up(3)).is_err(), "it only waits for the slot before it");
+    assert!(stage.tally(&give_up(3)).is_err(), "its own uploads can be counted");
     eventually("giving up", async || stage.tally(&give_up(2))).await;
     assert_eq!(stage.release(stage.hourly, hours(2, 1)).await, Err("lost".into()));
     assert_eq!(stage.deliver(&saved[1]).await, phone::Verdict::Closed);
@@ -132,10 +131,19 @@ pub async fn assert_it_comes_unaided(stage: &Stage, hour: u32, command: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it waits for an operator")]
-async fn known_issue_jn15_a_slot_that_cannot_be_counted_holds_up_no_later_hour_of_its_day() {
+async fn jn15_a_slot_that_cannot_be_counted_holds_up_no_later_hour_of_its_day() {
     let stage = Stage::start().await;
     save_nonsense(&stage, stage.save_some().await[0].header).await;
-    stage.go_to(4).await;
-    assert_it_comes_unaided(&stage, 2, "tally group give-up").await;
+    for hour in 2..4 {
+        stage.go_to(hour).await;
+        stage.save_some().await;
+    }
+    stage.go_to(5).await;
+    stage.assert_whole(2).await;
+    stage.assert_whole(3).await;
+    assert!(stage.api.raw_release(stage.hourly, hours(1, 1)).await.is_err());
+    eventually("giving up", async || stage.tally(&format!("group give-up 0 {}", slot(1).0))).await;
+    stage.save_some().await;
+    stage.go_to(7).await;
+    stage.assert_whole(5).await;
 }

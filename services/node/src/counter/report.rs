@@ -12,7 +12,7 @@ use protocol::{
 };
 use transport::{Callers, Metrics, Party, Problem};
 
-use super::{Counter, files::numbers_in, lock, stores::Stores, turns::WORK_PATH};
+use super::{Counter, files::numbers_in, lock, mates, stores::Stores};
 use crate::Node;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -20,9 +20,9 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TROUBLES_SHOWN: usize = 3;
 
 pub(crate) fn routes(callers: &Callers) -> Router<Arc<Node>> {
-    let work = get(async |State(node): State<Arc<Node>>| encode(&node.counter.turns.at_work()));
+    let work = get(async |State(node): State<Arc<Node>>| mates::answer(&node));
     callers
-        .guard(&[Party::Aggregator], super::in_hand::routes().route(WORK_PATH, work))
+        .guard(&[Party::Aggregator], super::in_hand::routes().route(mates::WORK_PATH, work))
         .merge(callers.guard(&[Party::Front], Router::new().route(UNPUBLISHED_PATH, get(unpublished))))
 }
 
@@ -82,6 +82,12 @@ impl Counter {
         metrics.gauge("disk_full", "1 while its store takes no new batches.", (free < reserve_bytes).into());
         metrics.describe("repairs_total", "counter", "Batches and files that it copied from its triple.");
         metrics.sample("repairs_total", self.copies.load(Relaxed));
+        metrics.describe(
+            "counted_early_total",
+            "counter",
+            "Uploads that it counted before their slots were finished.",
+        );
+        metrics.sample("counted_early_total", self.counted_early.load(Relaxed));
         let help = "Uploads that its counts left out, since another with their token had counted that day.";
         metrics.describe("second_uploads_total", "counter", help);
         metrics.sample("second_uploads_total", self.second_uploads.total());
