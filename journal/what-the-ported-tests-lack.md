@@ -5,7 +5,7 @@ This was done by reading alone. Nothing was run, so "would fail" below is an inf
 
 `attacks` has 154 tests and `accidents` 97. Their ports have 146 and 104. Files of the same name were compared line by line. For each test or assertion that was left over, a counterpart was sought in `nodes`, the model checks, the simulator's rounds and the crates' own tests.
 
-**Raft cannot go yet: there are 18 gaps.** None is known to hide a fault of the nodes.
+**There were 18 gaps.** None hid a fault of the nodes, as far as the tests that closed them show.
 
 ## To be ported before Raft goes
 | | Only on Raft | How it befalls nodes, and what is missing |
@@ -35,6 +35,19 @@ This was done by reading alone. Nothing was run, so "would fail" below is an inf
 Some paths must also change. `nodes` takes `stage.rs` and `tap.rs` from `accidents`, and several of its tests of nodes begin with a Raft group, such as `op5_`, `op12_`, `op13_` and those on `with_its_only_triple_finished`.
 `SECURITY.md`, the threat model, the enclave's `measured.rs` and the control of D26 name Raft's tests or Raft.
 
+## Closed with the deletion of Raft's hosts
+| Gap | How |
+|---|---|
+| 1, 5, 6 | The ports took the names `attacks` and `accidents`, which those commands name, and `planted` moved |
+| 12 | `two_groups` makes two triples, and the five tests pass as they were. A node's token can still log another shard's hour as lost, so JO8 stays. `rs40_` now demands that a dead triple's coming slot is not lost, since no command need close it |
+| 13 | A group is added and another drained, where an upgrade did both. In `j3-` and `j4-` the upgrade waits for a triple that has not started. `j3-` reads each upload's build from its key's quote. Each scenario held in one run |
+| 15 | Two tests demand again that none of 40 views be refused, amid bare and amid encapsulated retries |
+| 16 | Files and entries are compared as lists. Only six kinds of line about failed calls are left out, of logs and of `problems` |
+| 17 | Each day's first receipts must come within 15 s, after which Raft called itself stalled |
+
+`op12_`, `op13_` and one `rc52_` drain the only triple by hand, since no command does. `op3_` and the other `rc52_` remove one triple of two. `op10_`, `op15_` and `op54_` were about successors and the way back, and are gone.
+The tests of gaps 15 to 17 passed twenty times each. No bug was planted for them, so they have not been seen to fail.
+
 ## What needs no port
 | Raft's test or assertion | Why |
 |---|---|
@@ -51,6 +64,23 @@ Some paths must also change. `nodes` takes `stage.rs` and `tap.rs` from `acciden
 | The rest of `mishaps::raft` and `fleet::raft`, the mark of a lost machine, a rebuilt binary, and a witness's watermarks | Each is about successors, or has a twin on nodes |
 
 Three ports expect another answer, because nodes give one. A spent token is told `saved`. A retry for a released hour gets no verdict once its list is lost. And a bare upload that is sent again is left out of what the relay's test compares.
+
+## Closed with the deletion of the enclave's requests
+| Gap | How |
+|---|---|
+| 2 | The taint check has two shards, of which one gives its partials over RA-TLS, and it checks all the marks that Raft's did |
+| 3, 4 | [The planted bugs](an-enclave-for-one-core.md#the-planted-bugs) that nodes can have were remade |
+| 7 | Two tests in `old_disks`. If the third disk has the uploads, the hour must be whole, where Raft gave it up. If it was away, the hour must be unverified |
+| 8 | `f13_batches_that_were_never_committed_…`. The writer's peers are frozen until its own store has grown |
+| 9 | Both `f15_` in `old_copies`. A copy that lacks a key gives up none of its slots, and a key that went with a copy before its day costs none. A copy is not shut out, so nothing demands that it draw no key |
+| 10 | `f13_writers_that_wake_…` and `f13_late_votes_…`. Both fail if a starting keeper believes an empty one. Nodes have no first start or follower that is unlike those writers |
+| 11 | `f13_nodes_do_not_wait_for_a_keeper_whose_address_is_none` |
+| 14 | `a_node_that_cannot_keep_its_triples_build_pages`. The other two nodes run, so it does not demand that uploads stop |
+| 18 | `full_disk`, on a small file system in memory. With no reserve, the store's write itself fails |
+
+The second test of gap 7 at first demanded a loss, and the hour came with none of its ten uploads. That was a wrong guess about what is promised: every disk that ever held them had gone back, with all the keepers.
+That is the case in which an hour is [unverified](../docs/witnesses.md#unverified-hours), and it was. Raft's test had kept a disk with the upload, as the first one does.
+Each of these ten tests passed twenty times. Only the two of gap 10 have been seen to fail for a planted bug.
 
 ## Changed tests
 Each was compared with `259f7c71`, or with its first port at `e2b93175`.
