@@ -391,7 +391,7 @@ fn a_front_cannot_log_another_job_than_an_engineer_wrote() {
     fs::copy(folder.join("admin/reader.token"), folder.join("admin/engineer.token")).unwrap();
     let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
     let (address, secret) = door.link.strip_prefix("http://").unwrap().split_once("/#token=").unwrap();
-    let browser = Client::holding(secret.parse().unwrap());
+    let browser = Client::plain().with_token(secret.parse().unwrap());
 
     for (name, logged, is_honest) in [
         ("honest", SQL.into(), true),
@@ -447,7 +447,7 @@ fn a_front_cannot_change_an_engineers_job_by_serving_a_narrower_schema() {
         fs::write(&file, SQL).unwrap();
         let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
         let (address, secret) = door.link.strip_prefix("http://").unwrap().split_once("/#token=").unwrap();
-        let browser = Client::holding(secret.parse().unwrap());
+        let browser = Client::plain().with_token(secret.parse().unwrap());
         let body = json!({ "name": name, "sql": SQL }).to_string().into();
         let answer = wait(browser.call(Method::POST, address, "/api/sql/jobs", body, TIMEOUT)).unwrap();
         let outcomes = [
@@ -837,7 +837,8 @@ fn through(door: &Door, path: &str) -> (bool, String) {
     let token = door.link.split_once("#token=").unwrap().1.parse().unwrap();
     let address = door.link.split('/').nth(2).unwrap();
     let answer =
-        wait(Client::holding(token).call(Method::GET, address, path, Bytes::new(), TIMEOUT)).unwrap();
+        wait(Client::plain().with_token(token).call(Method::GET, address, path, Bytes::new(), TIMEOUT))
+            .unwrap();
     (answer.status == StatusCode::OK, String::from_utf8_lossy(&answer.body).into_owned())
 }
 
