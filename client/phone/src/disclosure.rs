@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use privacy::Budget;
 use protocol::{Build, CheckedJob, CohortKey, Domain, Slot, decode, encode};
-use question::{Value, domain_name};
+use question::{OTHER, Question, Value, domain_name};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
@@ -161,17 +161,20 @@ impl Cohort {
     pub(crate) fn all_in(record: &[u8], answered: &Answered<'_>, verified: &Verified) -> Vec<Self> {
         let mut cohorts = Vec::new();
         verified.offer.layout().read(record, answered.section, |cohort, counts| {
-            cohorts.push(Self::of(answered.job, cohort, counts, &verified.known, answered.question.rollup));
+            cohorts.push(Self::of(answered.job, cohort, counts, &verified.known, answered.question));
         });
         cohorts
     }
 
-    fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known, rollup: bool) -> Self {
+    fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known, question: &Question) -> Self {
         let positions = job.positions(cohort.number().unwrap_or_default());
         let labels = job.dimensions.iter().zip(positions).filter_map(|(dimension, position)| {
             let value = match dimension.domain {
                 Domain::Opaque => Value::Name(domain_name::unpack(cohort)?),
-                _ if rollup && position == dimension.domain.size() - 1 => Value::Name("(all)".into()),
+                _ if question.other_in(dimension) == Some(position) => Value::Name(OTHER.into()),
+                _ if question.rollup && position == dimension.domain.size() - 1 => {
+                    Value::Name("(all)".into())
+                }
                 _ => value_at(&dimension.domain, position, known)?,
             };
             Some((cut(&dimension.column), value))

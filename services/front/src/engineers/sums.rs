@@ -69,7 +69,9 @@ pub fn sum(
     }
     let is_kept = |name: &String| by.is_none_or(|names| names.contains(name));
     let kept: Vec<_> = (0..first.dimensions.len()).filter(|at| is_kept(&first.dimensions[*at])).collect();
-    let adding = Adding { job, columns: &Columns::of(job).keeping(&kept), kept: &kept };
+    let mut columns = Columns::of(job).keeping(&kept);
+    columns.note_others(job, releases.iter().flat_map(|(_, it)| it.every_row()).filter_map(|row| row.cohort));
+    let adding = Adding { job, columns: &columns, kept: &kept };
     let mut report = adding.report(releases, not_out, selection).ok_or(SumError::Nothing)?;
     if report.every_row().any(|row| row.lacks.contains(&Lack::Cohorts)) {
         report.caveats.push(Caveat::WithheldCohorts);
@@ -248,7 +250,7 @@ impl Adding<'_> {
         let is_unlisted = |at: usize| {
             report.caveats.contains(&Caveat::Unlisted { column: job.dimensions[at].column.clone() })
         };
-        let lacks_values = summed.clone().any(is_unlisted);
+        let lacks_values = summed.clone().any(|at| is_unlisted(at) || columns.with_others.contains(&at));
         let lacks_hours = days.is_none() && (report.hours_missed > 0 || has_gaps);
         // A release of hours in which nobody checked in withholds nothing.
         let with_uploads =
@@ -284,7 +286,7 @@ impl Adding<'_> {
             let lacks = [
                 (Lack::Hours, lacks_hours),
                 (Lack::Cohorts, cohorts < whole),
-                (Lack::Values, lacks_values),
+                (Lack::Values, lacks_values || columns.is_of_others(kept.iter().copied().zip(&row.labels))),
                 (Lack::Instalments, !is_final),
             ];
             let is_of_check_ins = days.is_none() && is_answered;

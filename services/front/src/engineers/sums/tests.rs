@@ -18,6 +18,7 @@ use crate::api::{
 };
 
 mod fleets;
+mod others;
 mod regions;
 mod shares;
 
