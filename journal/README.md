@@ -25,6 +25,11 @@ Where a later decision replaced part of a page, this index says so.
 - [Post-quantum uploads](post-quantum-uploads.md)
 
 ## The SDK and the packages
+- [Stopping a run](stopping-a-run.md)
+- [Packages for Android and iOS, without their makers' tools](sdk-packages.md)
+- [Cryptography that builds for phones](portable-cryptography.md)
+- [A sandbox for one phone](a-sandbox-for-one-phone.md)
+- [A phone in a browser](a-phone-in-a-browser.md)
 - [The phone SDK](sdk.md). Replaced in part (recording, the daily work and the library's size): see [sdk-recording](sdk-recording.md), [sdk-daily-work](sdk-daily-work.md), [sdk-size](sdk-size.md).
 - [Recording without waiting](sdk-recording.md)
 - [One call for the daily work, and the SDK's own HTTPS](sdk-daily-work.md). Replaced in part (late runs, and models after an opt-out): see [carrying-forward](carrying-forward.md), [consent-and-formats](consent-and-formats.md).
@@ -50,6 +55,7 @@ Where a later decision replaced part of a page, this index says so.
 - [A front could tag phones through an honest relay](tagging-through-the-relay.md)
 
 ## The enclave
+- [An enclave for one core](an-enclave-for-one-core.md)
 - [An enclave without I/O](an-enclave-without-io.md)
 - [Phones seal with HPKE, and one replica opens](where-uploads-are-opened.md). Replaced in part (X25519 alone): see [post-quantum-uploads](post-quantum-uploads.md).
 - [Counting without looking](oblivious-counting.md)
@@ -80,6 +86,13 @@ Where a later decision replaced part of a page, this index says so.
 - [The ledger reads blobs from its checkpoint](blobs-on-disk.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
 
 ## Replication, recovery and loss
+- [Stores vouch for a seal](stores-vouch-for-a-seal.md)
+- [Regions, and the round trips of a receipt](regions.md)
+- [Refusing what needs the bridge](refusing-what-needs-the-bridge.md)
+- [Reading only a shard's own sections](reading-only-a-shards-sections.md)
+- [Inquiries from two pages](inquiries-from-two-pages.md)
+- [Shards get homes](homes.md)
+- [Counting in two stages](counting-in-two-stages.md)
 - [Where nodes seemed worse than Raft](where-nodes-seemed-worse.md)
 - [The bridge from Raft to nodes](the-bridge.md)
 - [Sealers accept lineage](sealers-accept-lineage.md)
@@ -105,6 +118,9 @@ Where a later decision replaced part of a page, this index says so.
 - [One rollback costs slots once](one-rollback-costs-slots-once.md)
 
 ## Jobs and their answers
+- [The share of a region](the-share-of-a-region.md)
+- [The fleet's size as a setting](the-fleets-size.md)
+- [A cohort for other values](a-cohort-for-other-values.md)
 - [The share that answered](the-share-that-answered.md)
 - [Tests are not numbers, and text is not a column](tests-are-not-numbers.md)
 - [Rolls, and the schema that a job needs](rolls.md)
@@ -150,6 +166,8 @@ Where a later decision replaced part of a page, this index says so.
 - [Telling a slow group from a dead replica](slow-disks.md)
 
 ## Running it
+- [Other parties' servers](other-parties-servers.md)
+- [A stalled log](a-stalled-log.md)
 - [Metrics, logs and stopping](operating.md)
 - [Paging on every outage](paging-on-every-outage.md)
 - [Changing what is running](changing.md). Replaced in part (the directory): see [one-configuration](one-configuration.md).
