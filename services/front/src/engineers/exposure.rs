@@ -206,6 +206,16 @@ impl Measurement {
         })
     }
 
+    /// The same of a `region` that only the roll counts, if that `of_fleet` is short. All of the fleet's absent may be there, or none.
+    fn share_by_roll(&self, region: &Value, of_fleet: Bounds) -> Option<Bounds> {
+        let Rolled { uploads, measured, .. } = self.rolled(Some(region));
+        let absent = minus(counted(self.coverage()?, None)?, self.answers.counts()[0]);
+        (measured > 0 && uploads.value > 0.0 && of_fleet.least.value < 1.0).then(|| {
+            let least = ratio(uploads, Total::sum([uploads, absent].into_iter()));
+            Bounds { least, likely: of_fleet.likely.max(least.value), most: exactly(1.0) }
+        })
+    }
+
     fn rolled(&self, region: Option<&Value>) -> Rolled {
         let (mut all, mut rest) = (Rolled::default(), self.answers.check_ins());
         let add = |sum: &mut Total, more| *sum = Total::sum([*sum, more].into_iter());
@@ -283,7 +293,8 @@ pub(super) fn share_in(parts: &[Measurement], region: &Value, fleet: Interval) -
         let (of_fleet, weight) =
             (share(None).unwrap_or(Bounds::at(exactly(1.0))), part.answers.check_ins() as f64);
         all = all.plus(of_fleet.of(exactly(weight)));
-        own = own.plus(share(Some(region)).unwrap_or(of_fleet).of(exactly(weight)));
+        let of_region = share(Some(region)).or_else(|| part.share_by_roll(region, of_fleet));
+        own = own.plus(of_region.unwrap_or(of_fleet).of(exactly(weight)));
         check_ins += weight;
     }
     let counted = |share: f64, of: Total| (share / of.value).min(check_ins.recip());

@@ -204,6 +204,17 @@ fn a_sum_over_days_has_the_phone_days_of_every_instalment_whose_events_it_has() 
 }
 
 #[test]
+fn the_absent_may_all_be_in_a_region_that_coverage_does_not_list() {
+    for what in [BY_UPLOAD, BY_DAY] {
+        let absent = Crowd { has_old_app: true, ..crowd(2, 20_000) };
+        let (jobs, fleet) = (after_growth(what, "", 2), [crowd(0, 60_000), crowd(2, 20_000), absent]);
+        let least = mean(|seed| row(&one_day(&jobs, &fleet, seed), 2).answered.unwrap().low);
+        let most = mean(|seed| row(&one_day(&jobs, &fleet, seed), 2).estimates[1].interval().high);
+        assert!((0.35..=0.5).contains(&least) && most >= 12_000.0, "{what}: {least} {most}");
+    }
+}
+
+#[test]
 fn a_region_that_coverage_does_not_list_has_its_rate() {
     for what in [BY_UPLOAD, BY_DAY] {
         let (jobs, fleet) = (after_growth(what, "", 2), [crowd(0, 48_000), crowd(2, 24_000)]);
