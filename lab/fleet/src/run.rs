@@ -137,14 +137,13 @@ async fn run_in(
             ensure!(workload.overtime_s == 0.0, "`overtime_s` needs a cluster whose clock is ours to set");
             ensure!(workload.paced_s == 0.0, "`paced_s` needs a cluster whose clock is ours to set");
             let label = share.label(&(&workload, start_s), &deployment.trust()?);
-            (
-                deployment.fronts()?.len(),
-                (share != Share::WHOLE).then_some(label),
-                moment(start_s.saturating_mul(1000)),
-            )
+            let began = moment(start_s.saturating_mul(1000));
+            eprintln!("waiting for the cluster");
+            join(deployment, first, &options.binaries, share).await?;
+            (deployment.fronts()?.len(), (share != Share::WHOLE).then_some(label), began)
         }
     };
-    let start = columns::start(&workload, fronts, shards(&options.target), label);
+    let start = columns::start(&workload, fronts, shards(&options.target).await?, label);
     let recorder = Recorder::create(&history, start, began.into())?;
     let (deployment, teardown) = match &options.target {
         &Target::Local { shape, days_per_token } => {
@@ -169,11 +168,7 @@ async fn run_in(
                 TestCluster::start(folder, options.binaries.clone(), &timeline::stopped(first), kind).await?;
             (cluster.deployment().clone(), Teardown(Some(Arc::new(cluster))))
         }
-        Target::Running { deployment, .. } => {
-            eprintln!("waiting for the cluster");
-            join(deployment, first, &options.binaries, share).await?;
-            (deployment.clone(), Teardown(None))
-        }
+        Target::Running { deployment, .. } => (deployment.clone(), Teardown(None)),
     };
     let cluster = teardown.0.as_ref();
 
@@ -237,14 +232,18 @@ async fn run_in(
     Ok(report(&world, played, jobs.skipped, &cpu, own_cpu, peak_rss_mb, judgement))
 }
 
-/// Where the topology is not at hand there are none, for which the judge is stricter.
-fn shards(target: &Target) -> Vec<u32> {
-    match target {
+/// A running deployment's are in its configuration, since its groups may be split.
+async fn shards(target: &Target) -> Result<Vec<u32>> {
+    Ok(match target {
         Target::Local { shape, .. } => (0..shape.groups.into()).collect(),
         Target::Running { deployment, .. } => {
-            deployment.topology().iter().flat_map(|topology| topology.shards()).map(|shard| shard.0).collect()
+            let ledger = deployment.ledger()?;
+            let read = crate::prepare::persist("read the configuration", async || {
+                Ok(ledger.configuration().await?)
+            });
+            read.await?.document.shards().map(|shard| shard.0).collect()
         }
-    }
+    })
 }
 
 /// Fails if a fault could not strike a cluster of `shape`. An operator may add groups to one whose folder `is_kept`.
