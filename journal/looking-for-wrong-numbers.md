@@ -82,3 +82,68 @@ The job's own roll had MX. `is_better` prefers `coverage`, which does not list i
 - Every event file was read rightly or refused, but for a few that nothing could tell from good ones, such as a spreadsheet's row of totals. A file's own `region` silently outranks a folder named `region=BR`.
 
 One suspicion was wrong. A `SUM` seemed to take 7,300 and not 5,000, but that was the reference phone, which has no schema. The SDK sent 5,000.
+
+# The second search
+
+The fixes above had met only their authors' inputs, and so had [`(other)`](a-cohort-for-other-values.md), [homes](homes.md) and the sandbox. So we searched again, with other inputs.
+The programs were debug builds: first of a merge from before those three, and then of `eaf1b6c1`. Each figure is from one run, unless it says otherwise. Causes come from reading the code, and no fix was tried.
+
+## What was tried
+| | |
+|---|---|
+| The first cluster | 379,364 uploads from the reference phone, over 13 days. The schema grew three times. In one region 40% and then all of the apps lacked a column. There was a period of 500 check-ins, and an empty day |
+| The second | 165,200 uploads over 8 days. Its group was split into 3 shards and then 6, between uploads of a day. Phones had a model and a number beyond their ranges, and later a region that the jobs did not list |
+| Who skipped, and who sent `(other)` | The driver did both by the protocol's rules, since the reference phone does neither. **No real SDK that knows of `(other)` was tested** |
+| Formats | The table, JSON, JSON Lines, CSV and Prometheus. Parquet was written and not read. Not the console |
+| `tally sandbox` | Nine jobs, with a Python SDK from just before `(other)` |
+| `tally job try` | Seven queries. It refuses a value beyond its range, so it cannot show `(other)` |
+
+## The ten findings
+| | Now |
+|---|---|
+| 1 | With 60% of a region answering, its row said 59.9% to 60.7%, by `event_date`, on `check_ins` and in a `ROLLUP`. Its rate was 585 and 613 for a true 600, and whole regions had no mark |
+| 2 | A region of 2,200 phones had 4,747 phone-days for a true 4,400, in a sum of the two days that had its events |
+| 3 | All four cases are right, and so are `DIV(ms, 100) > 10`, `ms <= 5 * 1000`, a `CASE`, three sums and an average |
+| 4 | The rate for a domain was 318 (243 to 591), for a true 326 |
+| 5 | A new region has a rate from its job's first day. But see AN100 |
+| 6 | A sum with a period of 500 check-ins has rates. A six-hourly release still needs large regions |
+| 7 to 10 | None of those marks came back |
+
+## What did not hold
+
+### AN100. A new region is given the fleet's share
+Add MX to the schema while `coverage` runs, and then a column `tier`. Create a job by region that tests `tier`. IN has 25,600 phones, which all answer. MX has 16,000, and half of them lack the column. Each phone has one warning.
+
+- **Got:** for MX, "80.3% answered", and a count of 7,571 (6,945 to **13,445**). IN has no mark, so most of the absent are allowed for nowhere. The second cluster gave 80.0% and 12,800. Sums and jobs by `event_date` show the same share.
+- **Right:** 50%, and an upper end of at least 16,000. The rate and the phone-days held.
+- **Cause:** `exposure::share_in` falls back on the fleet's share wherever `coverage` has no row for the region. The job's roll and the fleet's absent would bound it.
+
+### AN101. An estimate under its own lower bound
+5,730 phones each named one domain once, in a job with epsilon 1.05.
+
+- **Got:** 5,753 uploads, a narrow total of 5,655 ± 288, a wide one of 866 ± 3,741, and an estimate of **4,170 (4,169 to 18,744)**.
+- **Right:** 5,730. The truth is never under the narrow total's truth, so the estimate should not be far under that total.
+- **Cause:** `Ratio::estimate` follows an unluckily low wide total with no floor, and the interval is stretched down to it. It was under the narrow total's lower end in 12 of 1,920 counts of two later runs.
+
+### AN102. The sandbox denies a row that was sent
+Give it a job with `HAVING COUNT(*) > 1000`, which one phone cannot pass. The phone's history has `region IN: n 1`, and the sandbox prints "No upload had a row for it."
+It also leaves out a `ROLLUP`'s subtotals. `sandbox::rows_of` reads only the report's `rows`.
+
+### AN103. The wrong reason for leaving `(other)` out
+`HAVING model_version > 3` drops the 6,000 phones of model 17, as the guide says. But the result has "No caveats", and says that the row is left out by its noisy numbers.
+
+### Smaller things, which are not listed
+- With 14,000 check-ins, all on the newest schema, every job had `older_apps` as its headline. With 20,000 none had. The noise hides whether 99% have the schema.
+- A job in JSON that names no schema is taken to need the newest. During a rollout one said "79.0% answered" beside exact counts that added up to every check-in.
+- A test deployment does not lift the privacy limits for a job in SQL. The guide makes that exception only for the aggregators' limits.
+- A trial's headline counted 300,000 check-ins of 400,000 phones, when a quarter of them added nothing to the job.
+
+## What held
+- **Totals with several shards.** A job with no noise had exactly the uploads and hours that were sent, on each of the four days around the splits, and in sums of 8 days and of 32 periods.
+- **Noise with six shards.** In 768 wide totals its standard deviation was 0.996 of the stated one. Intervals held 97.0% of those counts, and 97.8% of 1,152 with one shard.
+- **`(other)`** had the right count in releases, sums, subtotals, comparisons and exports, and always said "at least". As a region it has no rate. Arithmetic on its label is unknown, and so is a sum that would need that. CSV tells it from a subtotal.
+
+## Wrong guesses
+- Six-hourly sums read 27% to 54% high, and their first 25 wide totals were 2.7 standard deviations high together. We suspected a bias. In 1,920 fresh totals there was none: the two runs' means were −1.05 and 0.12 standard errors.
+- A region's hours were 3.5 standard deviations low on the day of a split, so we suspected the shards. The exact job and the noise above say that it was chance.
+- A new region's phone-days were 35,104 ± 9,723 for a true 48,000. That was its roll's noise, and a second roll had them within its interval.
