@@ -150,13 +150,15 @@ async fn end_day(day: Slots, jobs: &[Job], reader: &api::Client, plan: &Path) ->
     bail!("the releases are not out a day later; the servers' logs are in the sandbox's folder")
 }
 
+/// With its subtotals, and the rows that `HAVING` or `LIMIT` leave out, since one phone's seldom pass those.
 fn rows_of(report: &ReleaseReport) -> String {
-    if report.rows.is_empty() {
+    if report.every_row().next().is_none() {
         return "No upload had a row for it.".into();
     }
     let heading = report.dimensions.iter().chain(report.columns.iter().map(|it| &it.name));
-    let rows = report.rows.iter().map(|row| {
-        let labels = row.labels.iter().map(ToString::to_string);
+    let rows = report.every_row().map(|row| {
+        let labels = row.labels.iter().map(ToString::to_string).chain(std::iter::repeat("(all)".into()));
+        let labels = labels.take(report.dimensions.len());
         labels.chain(row.estimates.iter().map(|it| it.value.to_string())).collect()
     });
     harmless(&table(heading, rows))

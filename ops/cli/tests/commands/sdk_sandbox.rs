@@ -9,7 +9,7 @@ use crate::{
 };
 
 const JOB: &str = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, max_groups_contributed = 1) sender,
-    COUNT(*, contribution_bounds_per_group => (0, 5)) AS seen FROM warnings GROUP BY sender";
+    COUNT(*, contribution_bounds_per_group => (0, 5)) AS seen FROM warnings GROUP BY sender HAVING seen > 2";
 
 #[test]
 fn one_phones_events_are_released_day_after_day_but_only_if_its_app_asks_for_a_sandbox() {
