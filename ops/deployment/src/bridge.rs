@@ -65,7 +65,9 @@ fn require_new_settings(role: Role, path: &Path) -> Result<(), NeedsBridge> {
     let settings = read(path);
     let any_of = |names: &[&str]| {
         let name = names.iter().find(|name| settings.contains_key(**name))?;
-        Some(format!("has `{name}`, a setting of release 0.1"))
+        Some(format!(
+            "has `{name}`, a setting of release 0.1 (delete it if the deployment never ran that release)"
+        ))
     };
     let fault = match role {
         Role::Ledger => any_of(&[

@@ -159,8 +159,11 @@ fn a_role_that_was_taken_out_stays_out(site: &Site, cluster: &Cluster) {
     site.fails("config apply old.toml", "has changed since");
     let path = site.deployment().machine("front-1").config(Role::Front);
     let mut file: toml::Table = read_toml(&path).unwrap();
+    let honest = file.to_string();
     file.insert("oidc".into(), old.parse::<toml::Table>().unwrap()["fronts"]["oidc"].clone());
     fs::write(&path, file.to_string()).unwrap();
+    site.fails(&format!("run front {}", path.display()), "has `oidc`");
+    fs::write(&path, honest).unwrap();
     cluster.process("front-1").unwrap().restart().unwrap();
     eventually(|| site.run("job list"));
     with_the_provider(site, "old-roles.test.js");

@@ -367,13 +367,14 @@ fn a_grant_that_was_taken_out_stays_out_when_an_old_file_gives_it() {
     assert!(!stage.accepts(token.reveal()));
 
     front.kill();
-    edit(&site.deployment().machine("front-1").config(Role::Front), |file| {
-        _ = file.insert("grants".into(), grants.clone())
-    });
+    let path = site.deployment().machine("front-1").config(Role::Front);
+    edit(&path, |file| _ = file.insert("grants".into(), grants.clone()));
+    site.fails("machine replace front-1", "has `grants`");
+    site.fails(&format!("run front {}", path.display()), "has `grants`");
+    edit(&path, |file| _ = file.remove("grants"));
     site.ok("machine replace front-1");
     front.start().unwrap();
     assert!(!stage.accepts(token.reveal()), "the token works again");
-    stage.wait_for("status", "it ignores the `grants`,");
 
     stage.lose_the_disks();
     front.start().unwrap();
