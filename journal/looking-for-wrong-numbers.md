@@ -147,3 +147,9 @@ It also leaves out a `ROLLUP`'s subtotals. `sandbox::rows_of` reads only the rep
 - Six-hourly sums read 27% to 54% high, and their first 25 wide totals were 2.7 standard deviations high together. We suspected a bias. In 1,920 fresh totals there was none: the two runs' means were −1.05 and 0.12 standard errors.
 - A region's hours were 3.5 standard deviations low on the day of a split, so we suspected the shards. The exact job and the noise above say that it was chance.
 - A new region's phone-days were 35,104 ± 9,723 for a true 48,000. That was its roll's noise, and a second roll had them within its interval.
+
+## What was mended after the second search
+- **AN100.** A region that only the roll counts now has a share from roll ÷ (roll + the fleet's absent) up to 1. Its upper ends hold. Its estimate is still the fleet's share, and a whole region is marked if the absent are elsewhere. Taking the listed regions' absent off the fleet's would mend both, and was not tried.
+- **AN102.** The sandbox prints every released row.
+- **AN103.** The sentence no longer gives a reason.
+- **AN101** stays. A floor at the narrow total would bias every sum of such estimates upward, and we did not measure by how much.

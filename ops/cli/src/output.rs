@@ -137,9 +137,7 @@ pub fn at_least(is_lower_bound: bool) -> &'static str {
 
 /// What goes below a table that lacks so many released `rows`.
 pub fn left_out(rows: usize) -> String {
-    format!(
-        "{rows} more row(s) were released, which the job's HAVING or LIMIT leaves out by their noisy numbers."
-    )
+    format!("{rows} more row(s) were released, which the job's HAVING or LIMIT leaves out.")
 }
 
 /// What goes below a table that has the column `beyond_bounds`.
