@@ -441,7 +441,6 @@ async fn an_endorser_that_was_taken_out_stays_out_when_old_files_name_it() {
         "the ledger heeds it again"
     );
     assert!(!persist(is_heeded_by_the_front).await, "the front heeds it again");
-    stage.wait_for("status", "it ignores the [endorsers] in ledger.toml,");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -465,7 +464,6 @@ async fn a_quorum_that_was_raised_stays_until_the_operator_lowers_it() {
     };
     set(3);
     assert_eq!(after_a_restart().await, (3, 3), "an old file lowered it");
-    stage.wait_for("status", "it ignores the [endorsers] in ledger.toml,");
     stage.lose_the_disks();
     assert_eq!(after_a_restart().await, (3, 3), "it is forgotten with the ledger's disks");
     set(2);
@@ -1052,7 +1050,7 @@ impl Stage {
         self.cluster.with_role(Role::Ledger).for_each(|process| process.start().unwrap());
     }
 
-    /// Restarts the ledger and the front with files that name the first endorsers, as those of release 0.1 did.
+    /// Restarts the ledger and the front once each has refused a file that names the first endorsers, as release 0.1's did.
     fn restart_with_first_endorsers(&self) {
         let (deployment, roles) = (self.site.deployment(), [Role::Ledger, Role::Front]);
         let first = toml::Value::try_from(deployment.endorsers().unwrap()).unwrap();
@@ -1060,6 +1058,8 @@ impl Stage {
             process.kill();
             let path = deployment.machine(&process.node().machine).config(process.node().role);
             edit(&path, |file| _ = file.insert("endorsers".into(), first.clone()));
+            self.site.fails(&format!("run {} {}", process.node().role, path.display()), "has `endorsers`");
+            edit(&path, |file| _ = file.remove("endorsers"));
         }
         self.cluster.start_all().unwrap();
     }
