@@ -101,3 +101,45 @@ Each was compared with `259f7c71`, or with its first port at `e2b93175`.
 
 The three that are less strict follow [a promise that was narrowed on purpose](the-share-that-answered.md#what-is-given-up). They test the new promise fairly, but they are no evidence for the old one.
 They were tightened again with [the share of a region](the-share-of-a-region.md#results). `an80_` demands an upper end that reaches the truth, and `defaults` demands the exact share and the whole row.
+
+## Read again after the deletion
+A model that had written none of it compared the tests with `2163fe1d`, by reading. It ran none of them, but for the earlier workload of `jn14_`.
+
+| Test or judge | As strict? | Why |
+|---|---|---|
+| The checker's `tokens.rs` | Yes | The order of the closes fixes which use must count, and every other must not. Without two `frozen` closes out of order, nothing changes. It does not ask whether the earlier slot really could not be counted |
+| `promises/check.py` | Yes | Only Raft's branches went |
+| The ledger's `offers::` | Yes | One node serves both shards, so a dead group became a call that hangs. Every assertion stands |
+| `released::to_tls` | Yes, for nodes | Plain text is now refused before the rotation too. The one dropped refusal was of a deleted route. The two starts from Raft are played only by `make upgrade-test` |
+| `released::bridged` | **No** | The bridge's test read a week's estimate that spanned the change. This one reads `check_ins`, which comes from the closes, so a release that lacked the counts in the bridge's checkpoint would pass. A fixture with more phones would mend that |
+| `roles` | Yes | Nobody may log a watermark now |
+| `rehearse.py` | **In part** | One load spans every step, and each build must take uploads, which is more. But its rate fell from 40 to 20, and the phones and judges of `a628eab1` and `0a02a54c` no longer make it. Their SDKs check in once, at the end |
+| `tls.rs` | Yes | Each case that was tolerated is now a refusal |
+| The witness's rig, and `an_answer_from_anyone_but_the_keeper_` | Yes | The switchboard and the impostor hold the key for TLS, so they still get as far. The answer must still be `Forged` |
+| `sums::tests::fleets` | Yes, and more | It also judges a count by the whole fleet, and has a floor on marked counts again. It is still less than at `259f7c71` where the absent crowd one row |
+| `an80_`, `defaults` | Yes, and more | Upper ends must reach the truth. The test of 0.1's phones is not part of CI |
+| `lacks` | Yes, of a changed promise | A release from before a schema's growth must now have no mark. It demands the exact caveats of six releases |
+| `hostile_host` | Yes, and more | It now demands that each section's uses are exact, and that a release is a named checkpoint's. Its first port demanded the last slot's checkpoint, and was loosened to any in the range. `a_partial_comes_only_from_` and `a65_` have that rule |
+| The taint check | Yes | Two shards, RA-TLS, and every check of marks |
+| The simulator's judge and seeds | Yes, and more | Nodes keep their seeds, rounds and draws. Closes are judged, and false damage is now seen. The planted bug `count-outruns-its-enclave` was dropped because no seed caught it |
+| The model check | Yes | The same assertion now covers seals that stores vouch for |
+| `nodes::draining`, `removing`, `stalls` | Yes | `op12_` and `op13_` set up by hand what no command does. `jn15_` demands what it had wished for |
+| `jn14_` | **No** | It was one core, 100 a second and 90 s. It is four cores, 300 a second and 150 s, and is still not part of CI. [The earlier case still fails](homes.md#results), and has neither a test nor a row among the known issues |
+| `a_slow_node_is_waited_for_` | **No** | It had three replicas, and demanded that no second copy be sent. With one node none can be. Nodes are hedged on purpose, and `a_batch_has_few_copies_` bounds that |
+| `attacks::routing` | Yes, of a changed rule | Fronts take turns, and each must carry exactly its own |
+
+**The 18 gaps.** Fifteen are closed: each has the test or command that the tables above name, and it asserts what the gap asked for. Three are closed in part.
+
+| Gap | What is left |
+|---|---|
+| 3, 4 | `make planted-bugs` has not been run. Five patches that name a workload were last caught on Raft, and two were not remade |
+| 15 | With two triples the other one answers the retries, so they do not pile up as they did. Only `the_operator_cannot_thin_` floods a relay whose only triple is down, and it demands less, and sends nothing encapsulated |
+
+Of the closed ones, 6 and 13 are outside CI, and most have never been seen to fail.
+
+**Deleted tests.** Of 2,881 tests at `2163fe1d`, 419 have a name that is gone. Most are about Raft, watermarks or the importer, or were renamed. They were matched by name, and read only where that left doubt. Two faults can befall nodes and have no test.
+
+| Deleted | What is untested |
+|---|---|
+| `a_group_makes_only_so_many_keys_in_a_witnessed_day` | A node refuses a shard's 65th key of a day, with `too_many_keys`. No test reaches that line |
+| `stores_that_fail_are_asked_for_one_batch_until_they_answer` | A counter asked for less after a timeout. It now always asks for an excerpt of up to 4 MiB, so a link that cannot carry that in time would hold up the count. This is an inference |
