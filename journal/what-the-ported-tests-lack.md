@@ -103,7 +103,7 @@ The three that are less strict follow [a promise that was narrowed on purpose](t
 They were tightened again with [the share of a region](the-share-of-a-region.md#results). `an80_` demands an upper end that reaches the truth, and `defaults` demands the exact share and the whole row.
 
 ## Read again after the deletion
-A model that had written none of it compared the tests with `2163fe1d`, by reading. It ran none of them, but for the earlier workload of `jn14_`.
+A model that had written none of it compared the tests with `2163fe1d`, by reading. It ran none of them.
 
 | Test or judge | As strict? | Why |
 |---|---|---|
@@ -126,6 +126,7 @@ A model that had written none of it compared the tests with `2163fe1d`, by readi
 | `nodes::draining`, `removing`, `stalls` | Yes | `op12_` and `op13_` set up by hand what no command does. `jn15_` demands what it had wished for |
 | `jn14_` | **No** | It was one core, 100 a second and 90 s. It is four cores, 300 a second and 150 s, and is still not part of CI. [The earlier case still fails](homes.md#results), and has neither a test nor a row among the known issues |
 | `a_slow_node_is_waited_for_` | **No** | It had three replicas, and demanded that no second copy be sent. With one node none can be. Nodes are hedged on purpose, and `a_batch_has_few_copies_` bounds that |
+| `an2_`, and the case `an2` of `two_fleets_with_different_truths_` | Yes | The first now demands the true count. The second showed that two fleets gave one release, which `(other)` has ended |
 | `attacks::routing` | Yes, of a changed rule | Fronts take turns, and each must carry exactly its own |
 
 **The 18 gaps.** Fifteen are closed: each has the test or command that the tables above name, and it asserts what the gap asked for. Three are closed in part.
@@ -137,9 +138,9 @@ A model that had written none of it compared the tests with `2163fe1d`, by readi
 
 Of the closed ones, 6 and 13 are outside CI, and most have never been seen to fail.
 
-**Deleted tests.** Of 2,881 tests at `2163fe1d`, 419 have a name that is gone. Most are about Raft, watermarks or the importer, or were renamed. They were matched by name, and read only where that left doubt. Two faults can befall nodes and have no test.
+**Deleted tests.** Of 2,881 tests at `2163fe1d`, 422 have a name that is gone. Most are about Raft, watermarks or the importer, or were renamed. They were matched by name, and read only where that left doubt. Two faults can befall nodes and have no test.
 
 | Deleted | What is untested |
 |---|---|
 | `a_group_makes_only_so_many_keys_in_a_witnessed_day` | A node refuses a shard's 65th key of a day, with `too_many_keys`. No test reaches that line |
-| `stores_that_fail_are_asked_for_one_batch_until_they_answer` | A counter asked for less after a timeout. It now always asks for an excerpt of up to 4 MiB, so a link that cannot carry that in time would hold up the count. This is an inference |
+| `stores_that_fail_are_asked_for_one_batch_until_they_answer` | A counter asked a slow store for less. It now asks for an excerpt of up to 4 MiB, and waits longer after each failure, from 3 s up to 90. No test was found in which only that longer wait gets an excerpt through |
