@@ -36,3 +36,5 @@ Seven trials on a build from 20 minutes earlier had no wrong answer either. The 
 - **The same rule in a trial, seed 84901,** also for 17 s within the load. All stores and keepers had gone back, and two hours were logged as lost. [Nothing is saved in a lost hour](../docs/segments.md#the-ledgers-records), and receipts resumed with the next. Neither rule nor workload was changed.
 - **The fleet's own judge, in every run with further shards and tokens.** It takes its list of shards from the topology, which has only the groups. So it holds the further shards to Raft's rule on a token's second use, and reports P1 broken.
   With every shard in the history's first line, `tally check` passes those records. `tally fleet` has no option for shards, so they were added to the ledgers' first configuration.
+
+The fleet now takes its shards from the configuration. The earlier test of JN14, and its row in the known issues, are back.

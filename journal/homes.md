@@ -45,7 +45,7 @@ Sixteen triples, at 300 check-ins a second for 40 s with an hour of seven second
 | The nodes' open files | 150,000 | 7,200 at most |
 
 We did not run homes without the new reading, so we cannot say what each gains alone. The 48 nodes take two cores before any count, with a test's quick chores, and that has not changed.
-So they still cannot start on one core, which is all that the earlier test of this showed. It now plays the run above.
+So they still cannot start on one core, which is all that the earlier test of this showed. That test stays, as a known issue, and another plays the run above.
 
 ## Not built
 With tokens, a new triple's shards are offered from the day after tomorrow. Until then it takes uploads only while the homes are down, drained or 100 ms late, which it does as soon as it has a segment.

@@ -44,14 +44,24 @@ fn no_release_is_short_when_every_store_is_restored() {
 #[test]
 #[ignore = "it keeps four cores busy for 80 s"]
 fn jn14_sixteen_triples_that_share_four_cores_carry_a_load_that_one_does() {
+    let fleet = SMALL.replace("phones = 2000", "phones = 60000");
+    sixteen_triples_keep_up("4", "150", &format!("phase = [{{ duration_s = 40, rate = 300 }}]\n{fleet}"));
+}
+
+/// One triple needs 20 s of the core for this. See journal/bug-jn14-jn34-jo12-stalls-on-starved-cores.md.
+#[test]
+#[ignore = "a known issue, which takes two minutes to show"]
+#[should_panic(expected = "they fall behind")]
+fn known_issue_jn14_sixteen_triples_that_share_a_core_carry_a_load_that_one_does() {
+    sixteen_triples_keep_up("1", "90", &format!("phase = [{{ duration_s = 20, rate = 100 }}]\n{SMALL}"));
+}
+
+fn sixteen_triples_keep_up(cores: &str, seconds: &str, load: &str) {
     const TIMED_OUT: i32 = 124;
-    let folder = folder_with(&format!(
-        "days = 0.25\ndrain_s = 10\nphase = [{{ duration_s = 40, rate = 300 }}]\n{}",
-        SMALL.replace("phones = 2000", "phones = 60000")
-    ));
+    let folder = folder_with(&format!("days = 0.25\ndrain_s = 10\n{load}"));
     let mut fleet = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/pin"));
     fleet
-        .args(["4", "timeout", "150", env!("CARGO_BIN_EXE_tally")])
+        .args([cores, "timeout", seconds, env!("CARGO_BIN_EXE_tally")])
         .current_dir(&folder)
         .env("TMPDIR", folder.path());
     fleet.args("fleet --workload w.toml --groups 16 --tokens off --relay off".split(' '));
