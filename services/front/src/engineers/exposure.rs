@@ -206,13 +206,14 @@ impl Measurement {
         })
     }
 
-    /// The same of a `region` that only the roll counts, if that `of_fleet` is short. All of the fleet's absent may be there, or none.
+    /// The same of a `region` that only the roll counts: that `of_fleet`, with a lower end at which all of the absent are there.
     fn share_by_roll(&self, region: &Value, of_fleet: Bounds) -> Option<Bounds> {
         let Rolled { uploads, measured, .. } = self.rolled(Some(region));
         let absent = minus(counted(self.coverage()?, None)?, self.answers.counts()[0]);
         (measured > 0 && uploads.value > 0.0 && of_fleet.least.value < 1.0).then(|| {
             let least = ratio(uploads, Total::sum([uploads, absent].into_iter()));
-            Bounds { least, likely: of_fleet.likely.max(least.value), most: exactly(1.0) }
+            let least = smallest([least, of_fleet.least]);
+            Bounds { least, ..of_fleet }
         })
     }
 

@@ -211,6 +211,8 @@ fn the_absent_may_all_be_in_a_region_that_coverage_does_not_list() {
         let least = mean(|seed| row(&one_day(&jobs, &fleet, seed), 2).answered.unwrap().low);
         let most = mean(|seed| row(&one_day(&jobs, &fleet, seed), 2).estimates[1].interval().high);
         assert!((0.35..=0.5).contains(&least) && most >= 12_000.0, "{what}: {least} {most}");
+        let report = one_day(&jobs, &fleet, 0);
+        assert!(row(&report, 2).partial, "{what}: {:?} {:?}", row(&report, 2).answered, report.answered);
     }
 }
 
