@@ -149,7 +149,7 @@ It also leaves out a `ROLLUP`'s subtotals. `sandbox::rows_of` reads only the rep
 - A new region's phone-days were 35,104 ± 9,723 for a true 48,000. That was its roll's noise, and a second roll had them within its interval.
 
 ## What was mended after the second search
-- **AN100.** A region that only the roll counts now has a share from roll ÷ (roll + the fleet's absent) up to 1. Its upper ends hold. Its estimate is still the fleet's share, and a whole region is marked if the absent are elsewhere. Taking the listed regions' absent off the fleet's would mend both, and was not tried.
+- **AN100, in part.** The share of a region that only the roll counts now reaches down to roll ÷ (roll + the fleet's absent), so its counts' upper ends hold. We first let it reach up to 1 too, which is true, but the row then lost its mark. So its estimate and upper end are still the fleet's, and a region whose share is no better than a marked fleet's is marked too. Taking the listed regions' absent off the fleet's would mend that, and was not tried.
 - **AN102.** The sandbox prints every released row.
 - **AN103.** The sentence no longer gives a reason.
 - **AN101** stays. A floor at the narrow total would bias every sum of such estimates upward, and we did not measure by how much.
