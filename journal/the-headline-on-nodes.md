@@ -20,3 +20,13 @@ So we compared nodes with nodes, in the same way, with `--core segments`.
 | `c58b4c8a` | 49, 49, 49 | 108, 213, 138 | 28, 34, 25 | 608, 598, 605 |
 
 The old nodes miss the p99 on this machine too, so the earlier figures came from a kinder one. The new ones took about 3% more CPU by the medians, and were dearer in two pairs of three.
+
+## After Raft's deletion
+The same command, with homes, counting in two stages and one shard. No change was aimed at a check-in's cost. Every release was right.
+
+| | p99, ms | CPU for each, µs | Of that, the relay | The nodes |
+|---|---|---|---|---|
+| `2163fe1d` | 124, 135, 142 | 575, 590, 586 | 276, 281, 279 | 118, 119, 120 |
+| `e743b277` | 212, 161, 108 | 600, 600, 604 | 289, 288, 283 | 121, 121, 123 |
+
+It was dearer in all three pairs, by 2 to 4%, and mostly in the relay. We have not traced that. The floor was 182 to 192 µs.
