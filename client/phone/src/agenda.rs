@@ -101,7 +101,7 @@ impl<'a> Agenda<'a> {
         let (mut answered, on_events): (Vec<_>, _) =
             answered.into_iter().partition(|it| it.question.from == CHECK_INS);
         answered.extend(on_events);
-        Self { items, answered, time: counting_time(allowance.work()) }
+        Self { items, answered, time: counting_time(allowance.effort()) }
     }
 
     /// Whether a job that is skipped today will want the phone's rows tomorrow.

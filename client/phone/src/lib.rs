@@ -40,6 +40,7 @@ mod config;
 mod count;
 pub mod coverage;
 mod disclosure;
+mod effort;
 mod endorsements;
 mod event;
 mod evidence;
@@ -81,6 +82,7 @@ pub use change::Change;
 pub use check_in::{Outcome, Step};
 pub use config::Config;
 pub use disclosure::{Answer, Cohort, Disclosure, PaddedDisclosure};
+pub use effort::{effort, work};
 pub use event::{
     Action, Columns, Event, HOURS_AGO, MAX_COLUMNS_BYTES, MAX_HOURS_AGO, MAX_WARNINGS, MAX_WARNINGS_BYTES,
     WARNINGS_SEEN, Warning, WarningId,
@@ -88,10 +90,10 @@ pub use event::{
 pub use evidence::{Evidence, Finding};
 pub use facts::Facts;
 pub use issuing::TokenOrder;
-pub use limits::{Excess, Limits, work};
+pub use limits::{Excess, Limits};
 pub use meter::{Admitted, HeldBack, Meter};
 pub use model::{CheckedModel, ModelError};
-pub use pace::{Clock, Cutoff};
+pub use pace::{Clock, Cutoff, counting_time};
 pub use phone::Phone;
 pub use price::{Squares, Tariff};
 pub use protocol::Verdict;

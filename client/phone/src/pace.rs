@@ -27,7 +27,7 @@ pub(crate) const CHANGES_TIME: Duration = Duration::from_millis(200);
 /// For wiping a copy of the state from memory.
 pub(crate) const WIPE_TIME: Duration = Duration::from_millis(25);
 const LEAST_COUNTING_TIME: Duration = Duration::from_millis(400);
-const TIME_PER_UNIT_OF_WORK: Duration = Duration::from_micros(16);
+const TIME_PER_UNIT_OF_EFFORT: Duration = Duration::from_micros(16);
 /// A rehearsal copies, encodes and frees this many columns: a 64th of the most that a state can hold.
 const REHEARSED_COLUMNS: usize = 1000;
 /// What that may take on a phone of ordinary speed.
@@ -180,7 +180,7 @@ fn wait_out(clock: &dyn Clock, start: Duration, time: Duration) {
     clock.sleep_until(start + time * periods);
 }
 
-/// The time for counting jobs that come to this much [`work`](crate::work).
-pub(crate) fn counting_time(work: u64) -> Duration {
-    LEAST_COUNTING_TIME + TIME_PER_UNIT_OF_WORK * u32::try_from(work).unwrap_or(u32::MAX)
+/// The time for counting jobs that come to this much [`effort`](crate::effort).
+pub fn counting_time(effort: u64) -> Duration {
+    LEAST_COUNTING_TIME + TIME_PER_UNIT_OF_EFFORT * u32::try_from(effort).unwrap_or(u32::MAX)
 }

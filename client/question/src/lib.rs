@@ -51,10 +51,19 @@ pub const CHECK_INS: &str = "check_ins";
 /// The label of the rows whose value a dimension does not list.
 pub const OTHER: &str = "(other)";
 
+/// Whether the text of a question has a [`Question::least_edition`].
+pub fn names_edition(question: &str) -> bool {
+    question.starts_with(r#"{"edition":"#)
+}
+
 /// What a phone computes for a job. What it does not use is left out of its text, so that older phones can read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Question {
+    /// It asks nothing, and makes phones of an earlier edition skip the job. Those take on fewer jobs, and this one is then not
+    /// among them. It comes first, so that [`names_edition`] need not parse.
+    #[serde(rename = "edition", default, skip_serializing_if = "Option::is_none")]
+    pub least_edition: Option<u8>,
     /// The table whose rows are counted.
     pub from: String,
     /// A row is left out unless this is true of it.
@@ -88,6 +97,7 @@ impl Question {
     /// Counts every row of `table`, by the columns that the job's dimensions name.
     pub fn of(table: &str) -> Self {
         Self {
+            least_edition: None,
             from: table.into(),
             filter: None,
             select: BTreeMap::new(),

@@ -1,6 +1,6 @@
 //! The hours in which phones told a job nothing.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use protocol::{
     Catalog, CheckedJob, CheckedOffer, Entry, GRACE_SECONDS, Hash, Offer, Slot, Slots, Withdrawal,
@@ -28,7 +28,7 @@ pub fn was_offered(catalog: &Catalog, job: Hash, slots: Slots) -> bool {
 /// An offer that was planned just before the retirement can be logged after it. It is for that day or the next, and the ledger
 /// refuses it if any other offer has got ahead of it.
 pub fn never_offered_from(catalog: &Catalog, job: &CheckedJob) -> Option<Slot> {
-    let ids = [job.id()].into_iter().chain(Notes::of(job).renewal_of);
+    let ids = [job.id()].into_iter().chain(Notes::of(job).made_from());
     let retired_at =
         ids.filter_map(|id| catalog.index_of(&Entry::Withdrawal(Withdrawal::Retired(id)).id())).min()?;
     let unplanned = Slot::at(catalog.position().time()).day().slots().end.plus(24);
@@ -94,15 +94,20 @@ pub fn missed_slots(catalog: &Catalog, job: &Hash, slots: Slots) -> Vec<Slot> {
         None => (u64::MAX, Slot::at(catalog.position().time())),
     };
     let is_readable = catalog.jobs().get(job).is_some_and(|it| it.job.question.parse::<Question>().is_ok());
-    let is_answered = |slot: Slot| {
+    // Pricing hundreds of jobs is slow, and comes to the same while the same ones run.
+    let mut verdicts = BTreeMap::new();
+    let mut is_answered = |slot: Slot| {
         is_readable
             && !came_late(catalog, size, job, slot)
             && offers(catalog, size, slot).next().is_some_and(|offer| {
-                let jobs: Vec<Arc<CheckedJob>> = offer.layout().jobs().cloned().collect();
+                let running = Vec::from_iter(offer.layout().jobs().map(|it| it.slots.contains(slot)));
                 offer.offer().jobs.contains(job)
                     && !offer.offer().has_vacancy()
-                    && check_offer(&jobs).is_ok()
-                    && !expected_limits(catalog.trust(), &jobs).declined(&jobs, slot).contains(job)
+                    && *verdicts.entry((&offer.offer().jobs, running)).or_insert_with(|| {
+                        let jobs: Vec<Arc<CheckedJob>> = offer.layout().jobs().cloned().collect();
+                        check_offer(&jobs).is_ok()
+                            && !expected_limits(catalog.trust(), &jobs).declined(&jobs, slot).contains(job)
+                    })
             })
     };
     slots.iter().take_while(|slot| *slot <= now).filter(|slot| !is_answered(*slot)).collect()

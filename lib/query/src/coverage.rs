@@ -61,7 +61,7 @@ pub struct Census {
 /// The job that measures it, from the midnight `start` on.
 pub fn job(name: &str, start: Slot, schema: &Schema) -> Job {
     let notes = Notes {
-        owner: "tally".into(),
+        owner: admission::pauses::DEPLOYMENT.into(),
         description: "Which phones can answer other jobs, and the time that their uploads cover".into(),
         renews: true,
         schema_size: Some(schema.size()),

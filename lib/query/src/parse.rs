@@ -107,10 +107,14 @@ pub(crate) fn statement(sql: &str) -> Result<Statement> {
         reader.expect(word, OPENING)?;
     }
     let options_at = reader.here();
-    reader.expect("OPTIONS", OPENING)?;
-    reader.expect("(", OPENING)?;
-    let options = reader.list(")", Reader::option)?;
-    reader.expect(")", "options are separated by commas")?;
+    let mut options = Vec::new();
+    if reader.take("OPTIONS") {
+        reader.expect("(", OPENING)?;
+        if !reader.sees(")") {
+            options = reader.list(")", Reader::option)?;
+        }
+        reader.expect(")", "options are separated by commas")?;
+    }
     let items = reader.list("FROM", Reader::item)?;
     reader.expect("FROM", "columns and counts are separated by commas")?;
     if reader.sees("(") {

@@ -90,7 +90,7 @@ pub(crate) fn term(hours: u32, long: Option<&Job>, first: Day, epsilon: f64, not
     Job {
         name: if hours == 24 { "respondents-1d".into() } else { format!("respondents-{hours}h") },
         question: String::new(),
-        notes: Notes { owner: "tally".into(), renews, ..notes }.text(),
+        notes: Notes { owner: admission::pauses::DEPLOYMENT.into(), renews, ..notes }.text(),
         dimensions: Vec::new(),
         counters: Vec::new(),
         max_cohorts: 1,

@@ -9,6 +9,7 @@ mod clamping;
 mod counting;
 mod coverage;
 mod crashes;
+mod crowded;
 mod endorsements;
 mod events;
 mod formats;

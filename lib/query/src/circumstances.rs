@@ -1,0 +1,42 @@
+//! What a job's SQL leaves to the deployment and to the moment.
+
+use admission::PARTS;
+use protocol::{Job, Slot};
+use question::Notes;
+
+use crate::lead_in;
+
+/// All that a job depends on, besides its name, its SQL and the schema.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Circumstances {
+    /// The first slot that it can have whole.
+    pub earliest: Slot,
+    /// The first slot of its [lead-in](lead_in), if it may have one.
+    pub lead_in: Option<Slot>,
+    /// How many jobs that give no epsilon fit in what a phone allows.
+    pub parts: u32,
+}
+
+impl Circumstances {
+    /// For a job that is created at the witnessed `time`, in Unix seconds.
+    pub fn at(time: u64, parts: u32) -> Self {
+        Self { earliest: admission::earliest_start(time), lead_in: Some(lead_in::first_hour(time)), parts }
+    }
+
+    /// Those in which a `logged` term would have been made. Whatever its notes say, they give SQL no more than its due.
+    pub(crate) fn of(logged: &Job) -> Self {
+        let (Notes { lead_in_hours, one_part_in, .. }, earliest) = (Notes::of(logged), logged.slots.start);
+        Self {
+            earliest,
+            lead_in: lead_in_hours.and_then(|hours| earliest.0.checked_sub(hours)).map(Slot),
+            parts: one_part_in.filter(|it| PARTS.contains(it)).unwrap_or(*PARTS.start()),
+        }
+    }
+}
+
+impl From<Slot> for Circumstances {
+    /// With no lead-in, and a deployment's defaults.
+    fn from(earliest: Slot) -> Self {
+        Self { earliest, lead_in: None, parts: *PARTS.start() }
+    }
+}
