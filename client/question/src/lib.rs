@@ -38,7 +38,7 @@ pub use crate::{
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
     hints::OPENS_ITS_OWN_TESTS,
-    notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
+    notes::{Formula, LeadsInto, MAX_ORDER, Measure, Notes, Order, Pair},
     sample::Sample,
     sentence::sentence,
     term::{Operation, Term},

@@ -15,12 +15,14 @@ pub struct Circumstances {
     pub lead_in: Option<Slot>,
     /// How many jobs that give no epsilon fit in what a phone allows.
     pub parts: u32,
+    /// Whether phones of earlier editions are to [skip the job](question::Question::least_edition).
+    pub names_edition: bool,
 }
 
 impl Circumstances {
     /// For a job that is created at the witnessed `time`, in Unix seconds.
     pub fn at(time: u64, parts: u32) -> Self {
-        Self { earliest: admission::earliest_start(time), lead_in: Some(lead_in::first_hour(time)), parts }
+        Self { lead_in: Some(lead_in::first_hour(time)), parts, ..admission::earliest_start(time).into() }
     }
 
     /// Those in which a `logged` term would have been made. Whatever its notes say, they give SQL no more than its due.
@@ -30,6 +32,7 @@ impl Circumstances {
             earliest,
             lead_in: lead_in_hours.and_then(|hours| earliest.0.checked_sub(hours)).map(Slot),
             parts: one_part_in.filter(|it| PARTS.contains(it)).unwrap_or(*PARTS.start()),
+            names_edition: question::names_edition(&logged.question),
         }
     }
 }
@@ -37,6 +40,6 @@ impl Circumstances {
 impl From<Slot> for Circumstances {
     /// With no lead-in, and a deployment's defaults.
     fn from(earliest: Slot) -> Self {
-        Self { earliest, lead_in: None, parts: *PARTS.start() }
+        Self { earliest, lead_in: None, parts: *PARTS.start(), names_edition: false }
     }
 }

@@ -5,9 +5,9 @@
 //! does, and the SQL's budget is spread over one day more. A job's entry says all that there is to know of its lead-in.
 //! See journal/lead-ins.md.
 
-use privacy::Fraction;
+use privacy::{Budget, Fraction};
 use protocol::{CheckedJob, Job, ReleaseKind, Slot, Slots};
-use question::{Notes, Question};
+use question::{LeadsInto, Notes, Question};
 
 use crate::{portion, sampling::with_relative_noise};
 
@@ -19,12 +19,25 @@ pub fn first_hour(time: u64) -> Slot {
     Slot::at(time.saturating_add(WITH_TIME_LEFT))
 }
 
+/// When the lead-in of `job` runs, if it has one. A later term has none.
+pub fn hours(job: &Job) -> Option<Slots> {
+    let (Notes { lead_in_hours, renewal_of, .. }, end) = (Notes::of(job), job.slots.start);
+    Some(Slots { start: Slot(end.0.checked_sub(lead_in_hours.filter(|_| renewal_of.is_none())?)?), end })
+}
+
 /// The lead-in of `job`, if it has one.
 pub fn of(job: &CheckedJob) -> Option<Job> {
-    let notes = Notes::of(job);
-    let start = job.slots.start.0.checked_sub(notes.lead_in_hours.filter(|_| notes.renewal_of.is_none())?)?;
-    let notes = Notes { leads_into: Some(job.id()), lead_in_hours: None, ..notes };
-    hourly(&Job { notes: notes.text(), ..Job::clone(job) }, Slots { start: Slot(start), end: job.slots.start })
+    let (slots, leads_into) = (hours(job)?, Some(LeadsInto { job: job.id(), hours: job.window() }));
+    let notes = Notes { leads_into, lead_in_hours: None, ..Notes::of(job) }.text();
+    hourly(&Job { notes, ..Job::clone(job) }, slots)
+}
+
+/// The most that one phone loses to `job` and to any lead-in together.
+pub fn whole_budget(job: &Job) -> Option<Budget> {
+    let days = f64::from(job.slots.days_touched());
+    let times = if hours(job).is_some() { (days + 1.0) / days } else { 1.0 };
+    let is_a_part = Notes::of(job).lead_in_hours.is_some();
+    job.budget.map(|budget| if is_a_part { portion::times(budget, times) } else { budget })
 }
 
 /// `job`, with hourly releases in these `slots` of one day, and with the budget of one of its days.
