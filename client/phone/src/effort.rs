@@ -12,8 +12,10 @@ const NODE: usize = 14;
 const FIELD: usize = 24;
 /// For comparing a value with one name of a dimension.
 const NAME: usize = 2;
-/// For searching a list in a blob, or packing a domain.
-const SEARCH: usize = 512;
+/// For searching a list in a blob.
+const SEARCH: usize = 1024;
+/// For packing a domain, which is hashed if it is long.
+const PACKING: usize = 3072;
 /// So many bytes of text are compared for one unit.
 const BYTES: usize = 16;
 
@@ -25,7 +27,8 @@ pub fn effort(job: &Job) -> u64 {
         let search = match domain {
             Domain::Names(names) => names.iter().map(|name| NAME + name.len() / BYTES).sum(),
             Domain::Range { .. } => 0,
-            Domain::Listed { .. } | Domain::Opaque => SEARCH,
+            Domain::Listed { .. } => SEARCH,
+            Domain::Opaque => PACKING,
         };
         FIELD + column.len() + search
     };

@@ -73,6 +73,8 @@ impl Question {
         lists: &impl Lists,
     ) -> Vec<Touched> {
         let (mut touched, steps) = (Vec::<Touched>::new(), LazyCell::new(|| self.steps()));
+        // Their places, in the order of their cohorts. Without it, a thousand rows could take half a million comparisons.
+        let mut by_cohort = Zeroizing::new(Vec::<u32>::new());
         for row in rows.filter(|row| self.selects(row)) {
             let earlier: Vec<_> =
                 iter::successors(row.as_counted(), Row::as_counted).filter(|it| self.selects(it)).collect();
@@ -93,7 +95,10 @@ impl Question {
                     continue;
                 };
                 let counted: Vec<_> = counted.map(|(_, it)| it).collect();
-                let place = touched.iter().position(|it| it.cell.cohort == cohort).unwrap_or_else(|| {
+                let found =
+                    by_cohort.binary_search_by_key(&cohort, |place| touched[*place as usize].cell.cohort);
+                let place = found.map(|at| by_cohort[at] as usize).unwrap_or_else(|at| {
+                    by_cohort.insert(at, touched.len() as u32);
                     let cell = Cell { cohort, counts: vec![0; job.counters.len()] };
                     touched.push(Touched { cell, rows: 0, counted_rows: 0, level });
                     touched.len() - 1

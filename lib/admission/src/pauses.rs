@@ -40,7 +40,10 @@ pub(crate) fn possible_offers(jobs: &[Arc<CheckedJob>]) -> impl Iterator<Item = 
     for job in jobs {
         let names = paused_by(job);
         if !names.is_empty() && pausing.len() < MAX_HEEDED {
-            pausing.entry(&job.name).and_modify(|known| known.retain(|it| names.contains(it))).or_insert(names);
+            pausing
+                .entry(&job.name)
+                .and_modify(|known| known.retain(|it| names.contains(it)))
+                .or_insert(names);
         }
     }
     (0..1u32 << pausing.len()).map(move |retired| {

@@ -1,0 +1,67 @@
+//! Admitting a job's [lead-in](query::lead_in), and choosing the jobs that measure who answers it. No I/O.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use protocol::{CheckedJob, Job, Slots};
+use query::{coverage, lead_in, respondents, rolls};
+use question::Notes;
+use transport::Problem;
+
+use super::{create::Neighbours, measuring::Measuring};
+
+const MEASURING_NAME: &str = "respondents-lead-ins";
+
+/// Whether `job` is another's lead-in.
+pub(crate) fn is_lead_in(job: &Job) -> bool {
+    Notes::of(job).leads_into.is_some()
+}
+
+/// Whether it is a lead-in or measures some. Those last only until midnight, and may begin in the present hour.
+pub(super) fn is_for_the_day(job: &Job) -> bool {
+    is_lead_in(job) || job.name.starts_with(MEASURING_NAME) && coverage::is_measuring(job)
+}
+
+impl Neighbours {
+    /// That of `job`, which is logged, if it has one for which there is room.
+    pub(super) fn lead_in_of(&self, job: &CheckedJob) -> Option<Arc<CheckedJob>> {
+        let lead_in = Arc::new(lead_in::of(job)?.check(self.trust()).ok()?);
+        self.admit(&lead_in).is_ok().then_some(lead_in)
+    }
+
+    /// Whether a new `job` would be left without the lead-in that it has paid for.
+    pub(super) fn lacks_room_for_lead_in(&self, job: &Arc<CheckedJob>) -> bool {
+        let mut with_it = self.clone();
+        with_it.push(job.clone());
+        lead_in::hours(job).is_some() && with_it.lead_in_of(job).is_none()
+    }
+
+    /// Refuses a `job` that only says that it is a lead-in.
+    pub(super) fn check_lead_in(&self, job: &Job) -> Result<(), Problem> {
+        let Some(leads_into) = Notes::of(job).leads_into else { return Ok(()) };
+        let led = self.jobs.iter().find(|it| it.id() == leads_into.job);
+        let is_genuine = led.and_then(|it| lead_in::of(it)).as_ref() == Some(job);
+        let refusal = || Problem::bad_request("bad_job", "this is not the lead-in of the job that it names");
+        is_genuine.then_some(()).ok_or_else(refusal)
+    }
+
+    /// The next that `lead_in` lacks and that there is room for. It runs until midnight, so that the day's lead-ins share it.
+    pub(super) fn measuring_for_lead_in(&self, lead_in: &Arc<CheckedJob>) -> Option<Measuring> {
+        let (left, day) = (Slots { start: lead_in.slots.start.max(self.now), ..lead_in.slots }, lead_in.slots.start.day());
+        let has = |serves: &dyn Fn(&Job) -> bool| self.jobs.iter().any(|it| it.slots.covers(left) && serves(it));
+        let made = |term: Job| {
+            let job = lead_in::hourly(&term, Slots { end: day.slots().end, ..left })?;
+            let job = Job { name: self.unused_name(MEASURING_NAME, lead_in), ..job };
+            let job = Arc::new(job.check(self.trust()).ok()?);
+            let is_usable = !self.retired.contains(&job.id()) && self.has_room_for_both(&job, lead_in);
+            is_usable.then_some(Measuring { job, replaced: BTreeSet::new() })
+        };
+        let classes = self.classes_of(lead_in);
+        let mut lacking = classes.iter().filter(|class| !has(&|it| class.is_counted_by(it)));
+        let by_schema = || {
+            let has_share = !classes.is_empty() && coverage::matters_to(lead_in)
+                || has(&|it| respondents::suits(it, lead_in));
+            made(respondents::job_for(lead_in, day, &(self.schema)().filter(|_| !has_share)?)?)
+        };
+        lacking.find_map(|class| made(class.roll(None, day, rolls::EPSILON)?)).or_else(by_schema)
+    }
+}

@@ -1,0 +1,54 @@
+//! Who may [pause](admission::pauses) which jobs, and which are paused. No I/O.
+
+use admission::{
+    days_of,
+    pauses::{can_be_paused, paused_by},
+};
+use protocol::{CheckedJob, Job, Slots};
+use query::coverage;
+use question::Notes;
+use transport::{Problem, StatusCode};
+
+use super::{create::Neighbours, teams::Caller};
+use crate::api::Pause;
+
+impl Neighbours {
+    /// Refuses a `job` that pauses any which `caller` could not retire.
+    pub(super) fn authorize_pauses(&self, job: &Job, caller: &Caller) -> Result<(), Problem> {
+        paused_by(job).iter().try_for_each(|name| caller.require_owner(name, &self.team_of(name).unwrap_or_default()))
+    }
+
+    /// Refuses a `job` that pauses what cannot be paused.
+    pub(super) fn check_pauses(&self, job: &Job) -> Result<(), Problem> {
+        for name in paused_by(job) {
+            let named = Vec::from_iter(self.jobs.iter().filter(|it| it.name == name));
+            let why = match () {
+                () if Notes::of(job).renews => "a job that renews itself would pause it for ever",
+                () if name == job.name => "that is this job's own name",
+                () if named.is_empty() => "no such job is running or scheduled; `tally job list` shows those",
+                () if named.iter().any(|it| !paused_by(it).is_empty()) => "it pauses others; retire it instead",
+                () if named.iter().any(|it| !can_be_paused(it) || coverage::is_measuring(it)) => {
+                    "it measures who answers the other jobs"
+                }
+                () => continue,
+            };
+            return Err(Problem::new(StatusCode::CONFLICT, "cannot_pause", format!("{name} cannot be paused: {why}")));
+        }
+        Ok(())
+    }
+}
+
+/// What these `pausing` jobs, none of which is retired, do to `job`. A job's pause and its lead-in's are one.
+pub(super) fn pauses_of(job: &CheckedJob, pausing: &[&CheckedJob]) -> Vec<Pause> {
+    let mut pauses = Vec::<Pause>::new();
+    for other in pausing.iter().filter(|it| paused_by(it).contains(&job.name) && can_be_paused(job)) {
+        let days = days_of(other);
+        let meets = |it: &&mut Pause| it.by == other.name && it.slots.start <= days.end && days.start <= it.slots.end;
+        match pauses.iter_mut().find(meets) {
+            Some(Pause { slots, .. }) => *slots = Slots { start: slots.start.min(days.start), end: slots.end.max(days.end) },
+            None => pauses.push(Pause { by: other.name.clone(), slots: days }),
+        }
+    }
+    pauses.retain(|it| it.slots.overlaps(job.slots));
+    pauses
+}
