@@ -7,7 +7,7 @@ use query::rolls;
 use tokio::time::sleep;
 use transport::Problem;
 
-use super::{Shared, compute, create::append_measuring, measuring::Measuring, starting};
+use super::{Shared, compute, create::append_measuring, measuring::Measuring, starting, teams::Caller};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -39,7 +39,7 @@ async fn try_adding_rolls(shared: &Shared) -> Result<(), Problem> {
     for job in running {
         while let Some(roll) = next_roll(shared, job.clone(), ever_logged.clone()).await? {
             ever_logged = ever_logged.iter().chain([&roll.job]).cloned().collect();
-            append_measuring(shared, roll, "tally").await?;
+            append_measuring(shared, roll, &Caller::named("tally")).await?;
         }
     }
     Ok(())
