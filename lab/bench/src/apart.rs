@@ -9,6 +9,7 @@
 
 use std::{
     collections::BTreeMap,
+    num::NonZeroU8,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -28,13 +29,13 @@ use crate::{
     Cores, Keys, Mode, Relay, Scenario, Tls, Trial,
     collection::{Collection, patiently},
     cores::run_on,
-    load::{GIVE_UP_AFTER, Load, Phase},
+    load::{GIVE_UP_AFTER, Load, Phase, TrueTime},
     mint::MINT,
     results::Results,
 };
 
-/// A run spans this many simulated hours, so three windows of four hours close in it.
-const HOURS: f64 = 12.0;
+/// By default a run spans this many simulated hours, so three windows of four hours close in it.
+const HOURS: u8 = 12;
 /// Connections are opened this long before the load begins.
 const CONNECT_AHEAD: Duration = Duration::from_secs(2);
 
@@ -46,6 +47,8 @@ pub struct Agreement {
     pub start_at: u64,
     /// How long it lasts.
     pub seconds: u32,
+    /// How many simulated hours those span, if not twelve. With fewer, a refused phone has longer to retry.
+    pub hours: Option<NonZeroU8>,
     /// Check-ins offered each second, by all the machines together.
     pub rate: u32,
     /// How they arrive.
@@ -120,7 +123,10 @@ impl Agreement {
         let (phase, part) =
             (Phase { rate: self.rate.into(), seconds }, 1.0 / (self.shares as usize * cores.len()) as f64);
         let threads = cores.iter().zip(number * cores.len()..).map(|(core, thread)| {
-            let load = Load::new(&collection, &scenario, &workload, thread, yesterday, None);
+            let load = self
+                .clock()
+                .map(TrueTime::Plan)
+                .and_then(|time| Load::new(&collection, &scenario, &workload, thread, yesterday, None, time));
             run_on(*core, async move || {
                 let ready = load?.with_backoff().connect().await?;
                 sleep_until(start.into()).await;
@@ -174,7 +180,7 @@ impl Agreement {
             cores: Cores::all_for_phones()?,
             rate: Some(self.rate.into()),
             seconds: self.seconds.into(),
-            hour_s: f64::from(self.seconds) / HOURS,
+            hour_s: f64::from(self.seconds) / f64::from(self.hours.map_or(HOURS, u8::from)),
             job_copies: self.jobs / 20,
             keys: Keys::Uneven,
             large_job: false,

@@ -4,18 +4,55 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde::{Deserialize, Serialize};
 
 const NAP: Duration = Duration::from_micros(500);
 /// Linux gives these times in hundredths of a second.
 const MS_PER_TICK: u64 = 10;
 
 /// This process's cores, split in two.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cores {
     /// For every server process.
     pub servers: Vec<usize>,
     /// For the load. It has a thread on each.
     pub phones: Vec<usize>,
+}
+
+/// Sums over some cores.
+pub(crate) struct Times {
+    /// Whatever ran on them.
+    pub busy: Duration,
+    /// They had work, but the virtual machine's host ran something else.
+    pub stolen: Duration,
+}
+
+/// The kind of processor that this machine has.
+#[derive(Clone, Debug, Serialize)]
+pub struct Processor {
+    /// Its name, family and model, as Linux gives them.
+    pub model: String,
+    /// Whether it has the AVX-512 instructions that make the cryptography cheaper.
+    pub avx512: bool,
+}
+
+impl Processor {
+    pub(crate) fn detect() -> Result<Self> {
+        let info = std::fs::read_to_string("/proc/cpuinfo")?;
+        let field = |name| {
+            let mut fields = info.lines().filter_map(|line| line.split_once(':'));
+            fields.find(|(key, _)| key.trim() == name).map_or("unknown", |(_, value)| value.trim())
+        };
+        Ok(Self {
+            model: format!(
+                "{}, family {}, model {}",
+                field("model name"),
+                field("cpu family"),
+                field("model")
+            ),
+            avx512: field("flags").split(' ').any(|flag| flag == "avx512ifma"),
+        })
+    }
 }
 
 impl Cores {
@@ -42,18 +79,20 @@ impl Cores {
         Ok(Self { servers, phones })
     }
 
-    /// For how long the servers' cores have been busy since the machine started, whatever ran on them.
-    pub(crate) fn servers_busy(&self) -> Result<Duration> {
-        let (stat, mut busy) = (std::fs::read_to_string("/proc/stat")?, 0);
+    /// How the servers' cores have spent their time since the machine started.
+    pub(crate) fn servers_times(&self) -> Result<Times> {
+        let (stat, mut busy, mut stolen) = (std::fs::read_to_string("/proc/stat")?, 0, 0);
         for core in &self.servers {
             let line = stat.lines().find_map(|line| line.strip_prefix(&format!("cpu{core} ")));
             let ticks: Vec<u64> = line.unwrap_or_default().split_whitespace().flat_map(str::parse).collect();
-            let [user, nice, system, _idle, _iowait, irq, softirq, ..] = ticks[..] else {
+            let [user, nice, system, _idle, _iowait, irq, softirq, steal, ..] = ticks[..] else {
                 bail!("/proc/stat does not give the times of core {core}");
             };
             busy += user + nice + system + irq + softirq;
+            stolen += steal;
         }
-        Ok(Duration::from_millis(busy * MS_PER_TICK))
+        let [busy, stolen] = [busy, stolen].map(|ticks| Duration::from_millis(ticks * MS_PER_TICK));
+        Ok(Times { busy, stolen })
     }
 
     /// Readies the calling thread, and those that it starts, to play the phones.

@@ -19,7 +19,7 @@ pub(crate) const FETCHES_PER_CHECK_IN: f64 = 1.0 / RunLength::DEFAULT.days() as 
 /// A real issuer, ready to sign.
 pub(crate) struct Issuing {
     deployment: Deployment,
-    run: Day,
+    pub run: Day,
     short_key_id: u8,
 }
 

@@ -8,6 +8,7 @@ use std::{
     cell::RefCell,
     io,
     ops::RangeInclusive,
+    path::PathBuf,
     rc::Rc,
     sync::Arc,
     time::{Duration, Instant},
@@ -19,8 +20,11 @@ use fleet::{
     workload::Workload,
 };
 use ohttp_codec::KeyConfig;
+use phone::{Advice, Outcome, Refusal};
+use platform::{ClockPlan, real_ms};
 use protocol::{Catalog, PublicKey, Slot, Slots, Verdict};
 use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Semaphore, watch},
     task::JoinSet,
@@ -57,6 +61,8 @@ const RACING_COPIES: f64 = 0.005;
 const WHOLE_PHONES: f64 = 0.001;
 /// Phones' last checkpoints are spread over this many sizes.
 const SIZES_YESTERDAY: u64 = 50;
+/// How far the clock of a server on another machine may be ahead.
+const SKEW_MS: u64 = 50;
 
 /// One thread's share of a trial.
 pub(crate) struct Load {
@@ -69,13 +75,21 @@ pub(crate) struct Load {
     at_once: usize,
     retries: Retries,
     catalog: watch::Receiver<Catalog>,
+    time: TrueTime,
     slots: Slots,
     yesterday: u64,
     traffic: Traffic,
 }
 
+/// The clock that the servers follow. Witnessed time, as the generator has read it, may be well behind theirs.
+pub(crate) enum TrueTime {
+    Plan(ClockPlan),
+    /// A plan that may be changed at any moment.
+    File(PathBuf),
+}
+
 /// A stretch of load at one rate.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Phase {
     /// Check-ins a second.
     pub rate: f64,
@@ -94,6 +108,7 @@ pub(crate) struct Ready {
     turns: Semaphore,
     retries: Retries,
     catalog: watch::Receiver<Catalog>,
+    time: TrueTime,
     slots: Slots,
     yesterday: u64,
     traffic: RefCell<Traffic>,
@@ -125,6 +140,17 @@ enum Fate {
     Unknown,
 }
 
+impl TrueTime {
+    /// Whether `slot`'s grace is over. Until then nothing excuses `refused`, since each upload has a token of its own.
+    fn may_have_closed(&self, slot: Slot) -> bool {
+        let is_over = |plan: &ClockPlan| slot < Slot::first_not_due(plan.at(real_ms() + SKEW_MS));
+        match self {
+            Self::Plan(plan) => is_over(plan),
+            Self::File(path) => ClockPlan::read(path).is_ok_and(|plan| is_over(&plan)),
+        }
+    }
+}
+
 impl Load {
     /// The load of the thread numbered `thread`. The threads share out the fronts.
     pub fn new(
@@ -134,6 +160,7 @@ impl Load {
         thread: usize,
         yesterday: u64,
         issuing: Option<&Issuing>,
+        time: TrueTime,
     ) -> Result<Self> {
         let deployment = &collection.deployment;
         let mut fronts = if scenario.relay.is_used() { deployment.relays()? } else { deployment.fronts()? };
@@ -161,6 +188,7 @@ impl Load {
             at_once,
             retries,
             catalog: collection.catalog.clone(),
+            time,
             slots: collection.slots,
             yesterday,
             traffic: Traffic::new(workload.clone(), deployment.trust()?, scenario)?,
@@ -182,6 +210,7 @@ impl Load {
             at_once,
             retries,
             catalog,
+            time,
             slots,
             yesterday,
             traffic,
@@ -199,6 +228,7 @@ impl Load {
             turns,
             retries,
             catalog,
+            time,
             slots,
             yesterday,
             traffic,
@@ -275,8 +305,10 @@ impl Ready {
     async fn whole_phone(self: Rc<Self>) {
         let (_turn, now) = (self.turns.acquire().await, self.catalog.borrow().position().time());
         let outcome = timeout(GIVE_UP_AFTER, self.whole.first_check_in(now, self.fetcher.as_ref())).await;
-        let outcome = match outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok(phone::Outcome::Answered { verdict, .. }) => format!("{verdict:?}").to_lowercase(),
+        let outcome = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        self.results.borrow_mut().wronged_phones += u64::from(is_wronged(&outcome, &self.time));
+        let outcome = match outcome {
+            Ok(Outcome::Answered { verdict, .. }) => format!("{verdict:?}").to_lowercase(),
             Ok(outcome) => format!("{outcome:?}"),
             Err(why) => why.to_string(),
         };
@@ -380,9 +412,8 @@ impl Ready {
             return Ok(Fate::Refused);
         }
         let verdict = upload.receipt_key.check(&reply.body);
-        let is_on_time = Slot::at(self.catalog.borrow().position().time()) <= upload.slot;
         self.results.borrow_mut().wrongly_refused +=
-            u64::from(verdict == Some(Verdict::Refused) && is_on_time);
+            u64::from(verdict == Some(Verdict::Refused) && !self.time.may_have_closed(upload.slot));
         Ok(match verdict {
             Some(Verdict::Saved) => Fate::Saved,
             Some(Verdict::Closed) => Fate::Closed,
@@ -441,4 +472,46 @@ pub(crate) async fn wait_until(due: Instant) {
 
 fn says_come_back(reply: &Reply) -> bool {
     reply.status == StatusCode::SERVICE_UNAVAILABLE && reply.retry_after.is_some()
+}
+
+/// Whether no accident, and no overload, explains a whole phone's `outcome`.
+fn is_wronged(outcome: &Result<Outcome>, time: &TrueTime) -> bool {
+    match outcome {
+        Ok(Outcome::Answered { verdict: Verdict::Saved, .. }) => false,
+        Ok(Outcome::Answered { slot, .. }) => !time.may_have_closed(*slot),
+        Ok(_) => true,
+        Err(why) => why.downcast_ref::<Refusal>().is_some_and(|refusal| refusal.advice() == Advice::Report),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOT: Slot = Slot(500_000);
+
+    fn minutes_in(minutes: u64) -> TrueTime {
+        TrueTime::Plan(ClockPlan::starting_now(SLOT.time() + 60 * minutes, 0.0))
+    }
+
+    #[test]
+    fn a_refusal_is_wrong_until_the_grace_hour_is_over() {
+        assert_eq!(
+            [30, 61, 119, 120].map(|it| minutes_in(it).may_have_closed(SLOT)),
+            [false, false, false, true]
+        );
+    }
+
+    #[test]
+    fn a_whole_phone_is_wronged_by_an_early_refusal_or_a_bad_proof_but_not_by_an_accident() {
+        let answered = |verdict| Ok(Outcome::Answered { slot: SLOT, verdict });
+        let outcomes = [
+            answered(Verdict::Saved),
+            answered(Verdict::Refused),
+            Err(Refusal::Fork.into()),
+            Err(io::Error::from(io::ErrorKind::TimedOut).into()),
+        ];
+        let wronged = |minutes| outcomes.each_ref().map(|outcome| is_wronged(outcome, &minutes_in(minutes)));
+        assert_eq!([wronged(90), wronged(120)], [[false, true, true, false], [false, false, true, false]]);
+    }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use deployment::Role;
 use serde::Serialize;
 
-use crate::{Event, Floor, Relay, Storm, Tls, results::Results};
+use crate::{Event, Floor, Processor, Relay, Storm, Tls, results::Results};
 
 /// The result of one scenario.
 #[derive(Clone, Debug, Serialize)]
@@ -19,6 +19,8 @@ pub struct Measured {
     pub relay_variant: Relay,
     /// What the phones asked for in their handshakes.
     pub tls: Tls,
+    /// What the servers ran on.
+    pub processor: Processor,
     /// The cores that all the servers shared.
     pub server_cores: usize,
     /// `checkins_per_s` over `server_cores`.
@@ -91,6 +93,8 @@ pub struct Trial {
     pub operator_us_per_checkin: f64,
     /// The same, by role. `other` is the kernel's own threads, and anything else that ran on those cores.
     pub cpu_us_by_role: BTreeMap<&'static str, f64>,
+    /// The share of the servers' cores that the machine's host took away. Above 0.01, a p99 says little.
+    pub stolen: f64,
     /// Released numbers that had to match the tally exactly, and did. The rest were within their noise.
     pub exact_numbers: u64,
     /// From the last close in the ledger to having read every release.

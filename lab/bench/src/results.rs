@@ -29,6 +29,8 @@ pub(crate) struct Results {
     pub phones_us: f64,
     /// How many whole phones had each outcome.
     pub whole_phones: BTreeMap<String, u64>,
+    /// How many of those outcomes honest servers never cause.
+    pub wronged_phones: u64,
 }
 
 /// How some check-ins ended.
@@ -66,6 +68,7 @@ impl Results {
         for (outcome, count) in other.whole_phones {
             *self.whole_phones.entry(outcome).or_default() += count;
         }
+        self.wronged_phones += other.wronged_phones;
         self.duplicates += other.duplicates;
         self.wrongly_refused += other.wrongly_refused;
         self.busiest = self.busiest.max(other.busiest);
@@ -76,6 +79,11 @@ impl Results {
         ensure!(
             refused == 0,
             "{refused} receipts said `refused` to an upload whose token no other had spent"
+        );
+        let (wronged, outcomes) = (self.wronged_phones, &self.whole_phones);
+        ensure!(
+            wronged == 0,
+            "{wronged} whole phones were wrongly refused, or could not verify the servers: {outcomes:?}"
         );
         Ok(())
     }

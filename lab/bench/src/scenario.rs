@@ -16,9 +16,13 @@ const PEAK: &str = include_str!("../../../workloads/peak.toml");
 const PAUSE: Duration = Duration::from_millis(800);
 /// A relay is given no more check-ins than would fill its connections if each took this long.
 const ROOM_FOR_SECONDS: f64 = 1.25;
+/// Phones that retry may keep a connection, or wait for one, for this long in all.
+const ROOM_FOR_RETRIES_SECONDS: f64 = 8.0;
+/// A thread of phones with fewer new connections a second than this spends much of its time on waking.
+const RATE_PER_THREAD: f64 = 1100.0;
 
 /// The conditions of a measurement.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scenario {
     /// How check-ins arrive.
     pub mode: Mode,
@@ -71,7 +75,7 @@ pub enum Mode {
 }
 
 /// What stands between phones and fronts. A relay shares the servers' cores, and [`Mode`] is then how phones reach it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Relay {
     /// Nothing.
@@ -85,7 +89,7 @@ pub enum Relay {
 }
 
 /// How check-ins are spread over cohorts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Keys {
     /// As at the daily peak.
     Uneven,
@@ -96,7 +100,7 @@ pub enum Keys {
 }
 
 /// What happens to the first group. Unless it says otherwise, each strikes a third of the way through.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Fault {
     /// A follower is dead throughout.
     ReplicaDown,
@@ -134,6 +138,26 @@ impl Scenario {
         let each = transport::Limits::default().connections.min(transport::raise_file_limit() / 2);
         let open = self.rate.filter(|_| self.mode == Mode::Direct).unwrap_or(1.0) * ROOM_FOR_SECONDS;
         if self.relay.is_used() { (open / each as f64).ceil() as u8 } else { 0 }
+    }
+
+    /// How many threads and processes the phones need at `rate`. Each process has only so many open files.
+    pub(crate) fn generators(&self, rate: f64) -> (usize, usize) {
+        let cores = self.cores.phones.len();
+        if self.mode == Mode::Pooled {
+            return (cores, 1);
+        }
+        let (threads, seconds_open) = if self.retrying || self.fault == Some(Fault::Outage) {
+            (cores, ROOM_FOR_RETRIES_SECONDS)
+        } else {
+            // Each thread keeps to one server, and all should get as many.
+            let servers = if self.relay.is_used() { self.relays() } else { self.fronts };
+            let needed = ((rate / RATE_PER_THREAD).ceil() as usize).next_multiple_of(servers.into());
+            (needed.clamp(1, cores), ROOM_FOR_SECONDS)
+        };
+        (
+            threads,
+            ((rate * seconds_open / transport::raise_file_limit() as f64).ceil() as usize).clamp(1, threads),
+        )
     }
 
     /// What a paired measurement compares this with: 20 jobs, no ids, and even keys in place of a hot cohort.

@@ -67,6 +67,7 @@ pub async fn measure(scenario: &Scenario, progress: &ProgressBar) -> Result<Meas
         relay: scenario.relay.is_used(),
         relay_variant: scenario.relay,
         tls: scenario.tls,
+        processor: crate::Processor::detect()?,
         server_cores,
         checkins_per_s_per_core,
         floor_us,
@@ -92,7 +93,7 @@ async fn search(
         let (mut trials, mut failed) = (Vec::new(), 0);
         while failed <= spared && (trials.len() < enough || trials.len() <= 2 * failed) {
             let trial = run(rate.round(), length).await?;
-            failed += usize::from(trial.p99_ms >= P99_MS || trial.fetch_p99_ms >= FETCH_P99_MS);
+            failed += usize::from(!holds(&trial));
             trials.push(trial);
         }
         Ok((failed <= spared).then_some(trials))
@@ -117,6 +118,12 @@ async fn search(
     }
 }
 
+fn holds(trial: &Trial) -> bool {
+    let (saved, all) =
+        (trial.whole_phones.get("saved").unwrap_or(&0), trial.whole_phones.values().sum::<u64>());
+    trial.p99_ms < P99_MS && trial.fetch_p99_ms < FETCH_P99_MS && 100 * saved >= 99 * all
+}
+
 fn median(mut trials: Vec<Trial>) -> Trial {
     trials.sort_by(|a, b| a.p99_ms.total_cmp(&b.p99_ms));
     trials.swap_remove(trials.len() / 2)
@@ -135,6 +142,15 @@ mod tests {
             Ok(Trial { offered_per_s: rate, p99_ms, fetch_p99_ms: 900.0, ..Trial::default() })
         };
         search(600.0, 5, run).await.unwrap().offered_per_s
+    }
+
+    #[test]
+    fn a_rate_does_not_hold_if_whole_phones_go_unsaved() {
+        let with = |failed| Trial {
+            whole_phones: [("saved".into(), 99), ("timed out".into(), failed)].into(),
+            ..Trial::default()
+        };
+        assert_eq!([1, 2].map(|failed| holds(&with(failed))), [true, false]);
     }
 
     #[tokio::test]

@@ -11,10 +11,12 @@ use rustls::{
     crypto::aws_lc_rs::{default_provider, kx_group},
     pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+
+use crate::key_shares::Reused;
 
 /// What a phone offers in its handshake. An app does not choose this; its operating system does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Tls {
     /// As current phones: the hybrid key exchange X25519MLKEM768, no Ed25519 certificates, and HTTP/2 or HTTP/1.1.
@@ -42,7 +44,8 @@ impl Tls {
             return Ok(Arc::unwrap_or_clone(deployment.tls()?));
         }
         let mut provider = default_provider();
-        provider.kx_groups = vec![kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP256R1];
+        provider.kx_groups = vec![&Reused, kx_group::X25519, kx_group::SECP256R1];
+        provider.cipher_suites = serving::cipher_suites();
         let schemes = &mut provider.signature_verification_algorithms.mapping;
         let usual = schemes.iter().copied().filter(|(scheme, _)| *scheme != SignatureScheme::ED25519);
         // rustls wants a list that lives for ever. It is a few hundred bytes for each thread of load.

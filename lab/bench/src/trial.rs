@@ -9,21 +9,17 @@ use std::{
 use anyhow::{Context, Result};
 use deployment::{Process, Role};
 use fleet::workload::Workload;
-use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
 use protocol::{Slot, Slots};
-use tokio::{
-    sync::{Barrier, watch},
-    time::sleep,
-};
+use tokio::time::sleep;
 
 use crate::{
     Fault, Scenario, Storm, Trial,
     collection::patiently,
-    cores::run_on,
     events::observe,
+    generator,
     large_release::FILLED_HOURS,
-    load::{Load, Phase},
+    load::Phase,
     preload::{BATCH, preload},
     results::Results,
     stage::Stage,
@@ -36,6 +32,8 @@ pub(crate) struct Run<'a> {
     scenario: &'a Scenario,
     progress: &'a ProgressBar,
     workload: Arc<Workload>,
+    /// How long its jobs last.
+    seconds: f64,
     /// Of what was sent beforehand.
     tally: RefCell<Tally>,
 }
@@ -90,7 +88,7 @@ impl<'a> Run<'a> {
         if scenario.fault == Some(Fault::ReplicaDown) {
             victim(&stage, false).await?.kill();
         }
-        Ok(Self { stage, scenario, progress, workload, tally: tally.into() })
+        Ok(Self { stage, scenario, progress, workload, seconds, tally: tally.into() })
     }
 
     /// Has at least so many `uploads` saved in `slot`, and returns how many.
@@ -109,15 +107,16 @@ impl<'a> Run<'a> {
     ) -> Result<(Trial, T)> {
         let (stage, tokens) = (&self.stage, self.scenario.tokens);
         let (log_size, cpu_before) = (stage.log_size(), stage.cpu_by_role());
-        let busy_before = self.scenario.cores.servers_busy()?;
+        let (times_before, began) = (self.scenario.cores.servers_times()?, Instant::now());
         let (mut results, outcome) = self.offer(phases, meanwhile).await?;
         let checked = self.check([&mut results]).await?;
         let seconds: f64 = phases.iter().map(|phase| phase.seconds).sum();
         let mean_rate = phases.iter().map(|phase| phase.rate * (phase.seconds / seconds)).sum();
-        let (mut cpu, busy) =
-            (stage.cpu_since(&cpu_before), self.scenario.cores.servers_busy()? - busy_before);
-        cpu.insert("other", busy.saturating_sub(cpu.values().sum()));
+        let (mut cpu, times) = (stage.cpu_since(&cpu_before), self.scenario.cores.servers_times()?);
+        cpu.insert("other", (times.busy - times_before.busy).saturating_sub(cpu.values().sum()));
+        let available = began.elapsed() * self.scenario.cores.servers.len() as u32;
         let trial = Trial {
+            stolen: times.stolen.saturating_sub(times_before.stolen).div_duration_f64(available),
             relay_peak_mb: stage.peak_mb(Role::Relay),
             tokens,
             exact_numbers: checked.exact_numbers,
@@ -139,33 +138,14 @@ impl<'a> Run<'a> {
         meanwhile: impl AsyncFnOnce(Instant) -> Result<T>,
     ) -> Result<(Results, T)> {
         let Self { stage, scenario, workload, .. } = self;
-        let cores = &scenario.cores.phones;
-        // Every thread connects, and then all are told when to start.
-        let (connected, start) = (Arc::new(Barrier::new(cores.len() + 1)), watch::Sender::new(None));
-        let threads = cores.iter().enumerate().map(|(thread, core)| {
-            let load = Load::new(stage, scenario, workload, thread, stage.yesterday, stage.issuing.as_ref());
-            let (connected, mut start) = (connected.clone(), start.subscribe());
-            let (phases, share) = (phases.to_vec(), 1.0 / cores.len() as f64);
-            run_on(*core, async move || {
-                let ready = load?.connect().await?;
-                connected.wait().await;
-                let start = start.wait_for(Option::is_some).await?.expect("it was waited for");
-                Ok(ready.offer(start, &phases, share).await)
-            })
-        });
-        let conduct = async {
-            connected.wait().await;
+        let begin = || {
             let said: Vec<_> =
                 phases.iter().map(|phase| format!("{:.0}/s for {} s", phase.rate, phase.seconds)).collect();
             self.progress.set_message(said.join(", then "));
-            stage.run_clock(phases.iter().map(|phase| phase.seconds).sum(), scenario.hour_s)?;
-            let now = Instant::now();
-            start.send_replace(Some(now));
-            meanwhile(now).await
+            stage.run_clock(phases.iter().map(|phase| phase.seconds).sum(), scenario.hour_s)
         };
-        let (shares, outcome) = tokio::try_join!(try_join_all(threads), conduct)?;
-        let mut results = Results::default();
-        shares.into_iter().for_each(|share| results.absorb(share));
+        let (results, outcome) =
+            generator::offer(stage, scenario, (workload, self.seconds), phases, begin, meanwhile).await?;
         results.require_consistent_receipts()?;
         Ok((results, outcome))
     }

@@ -119,6 +119,11 @@ impl TestCluster {
         plan.write(&self.clock)
     }
 
+    /// The file of the clock that every process follows.
+    pub fn clock_file(&self) -> &Path {
+        &self.clock
+    }
+
     /// The CPU time that all the processes of each role have ever used.
     pub fn cpu_by_role(&self) -> BTreeMap<&'static str, Duration> {
         let ever = |role| self.past_and_present().filter(move |process| process.node().role == role);

@@ -14,7 +14,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// What all the machines agree on, in TOML: start_at, seconds, rate, mode, jobs and shares
+    /// What all the machines agree on, in TOML: start_at, seconds, rate, mode, jobs and shares, and perhaps hours
     run: PathBuf,
     #[command(subcommand)]
     step: Step,

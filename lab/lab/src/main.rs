@@ -16,6 +16,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use cli::{door, files, lab, output, switch, target};
 
+/// Made-up phones allocate much, and their memory matters less than a server's.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulates, attacks and judges. `tally` runs this program for the commands below.
 #[derive(Parser)]
 #[command(name = "tally-lab", bin_name = "tally", version)]
@@ -38,6 +42,9 @@ enum Command {
     /// What a front runs when the console's editor tries a job
     #[command(hide = true)]
     TryForFront,
+    /// What `tally bench` runs when its phones need more connections than one process may have
+    #[command(hide = true)]
+    GenerateForBench,
 }
 
 #[derive(clap::Subcommand)]
@@ -53,6 +60,7 @@ async fn main() -> ExitCode {
         Command::Sandbox(args) => sandbox::run(args).await,
         Command::Job(JobCommand::Try(args)) => trial::run(args).await,
         Command::TryForFront => trial::run_for_front(),
+        Command::GenerateForBench => ::bench::generate().await,
         Command::Fleet(args) => fleet::run(args).await,
         Command::Check(args) => check::run(&args),
         Command::Bench(args) => bench::run(args).await,

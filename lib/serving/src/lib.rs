@@ -41,4 +41,4 @@ pub use ranges::part_of;
 pub use server::serve;
 pub use site::{Site, is_read, refusal};
 pub use threads::Threads;
-pub use tls::{Callers, Tls, server_config};
+pub use tls::{Callers, Tls, cipher_suites, server_config};

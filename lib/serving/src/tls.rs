@@ -56,14 +56,8 @@ pub enum Callers {
 impl Tls {
     /// Each handshake uses `certificates` as they are at that moment.
     pub fn new(certificates: &Arc<Certificates>, callers: Callers) -> anyhow::Result<Self> {
-        // Processors have instructions for SHA-256, and none for SHA-384.
-        let cipher_suites = vec![
-            SupportedCipherSuite::Tls13(&AES_128_GCM_SHA256),
-            cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
-            cipher_suite::TLS13_AES_256_GCM_SHA384,
-        ];
         let config = |group: &'static dyn SupportedKxGroup| {
-            let (cipher_suites, kx_groups) = (cipher_suites.clone(), vec![group]);
+            let (cipher_suites, kx_groups) = (cipher_suites(), vec![group]);
             let provider = CryptoProvider { cipher_suites, kx_groups, ..default_provider() };
             let mut config = server_config(certificates.clone(), provider)?;
             config.alpn_protocols = match callers {
@@ -102,6 +96,15 @@ impl Tls {
         drop((announced, seen));
         handshake.await
     }
+}
+
+/// The cheapest first: processors have instructions for SHA-256, and none for SHA-384.
+pub fn cipher_suites() -> Vec<SupportedCipherSuite> {
+    vec![
+        SupportedCipherSuite::Tls13(&AES_128_GCM_SHA256),
+        cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        cipher_suite::TLS13_AES_256_GCM_SHA384,
+    ]
 }
 
 /// TLS 1.3 with `provider`'s algorithms, in its order.
