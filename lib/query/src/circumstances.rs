@@ -22,7 +22,11 @@ pub struct Circumstances {
 impl Circumstances {
     /// For a job that is created at the witnessed `time`, in Unix seconds.
     pub fn at(time: u64, parts: u32) -> Self {
-        Self { lead_in: Some(lead_in::first_hour(time)), parts, ..admission::earliest_start(time).into() }
+        Self {
+            lead_in: Some(lead_in::first_hour(time)),
+            parts: parts.clamp(*PARTS.start(), *PARTS.end()),
+            ..admission::earliest_start(time).into()
+        }
     }
 
     /// Those in which a `logged` term would have been made. Whatever its notes say, they give SQL no more than its due.

@@ -68,8 +68,12 @@ pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
 
 /// Whether `job` does for `measured` what [`job_for`]'s would, in its own term or a later one.
 pub fn serves(job: &Job, measured: &Job) -> bool {
-    lasts(job, is_long(measured).then_some(measured))
-        && job.k <= THRESHOLD
+    lasts(job, is_long(measured).then_some(measured)) && suits(job, measured)
+}
+
+/// Whether it does so while both run.
+pub fn suits(job: &Job, measured: &Job) -> bool {
+    job.k <= THRESHOLD
         && job.releases.iter().all(|it| it.length == period(measured))
         && tells_apart(job, Notes::of(measured).needed_schema())
 }

@@ -35,7 +35,9 @@ async fn create(stage: &Stage, name: &str, time: u64, first: Slot) {
 /// So many phones upload a warning each, and one for every three of them answers no job.
 async fn check_in(stage: &Stage, count: usize) {
     let (deployment, now) = (stage.site.deployment(), stage.api.time().await.unwrap().witnessed_time);
-    for (limits, count) in [(Limits::default(), count), (Limits { min_k: u64::MAX, ..Limits::default() }, count / 3)] {
+    for (limits, count) in
+        [(Limits::default(), count), (Limits { min_k: u64::MAX, ..Limits::default() }, count / 3)]
+    {
         let config = Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), limits);
         let (https, front) = to_front(&stage.site);
         let phones = Phones { config: config.with_schema(Schema::EXAMPLE.parse().unwrap()), https, front };
@@ -64,8 +66,10 @@ async fn first_answer(stage: &Stage, name: &str, created: u64) -> ReleaseReport 
 #[tokio::test(flavor = "multi_thread")]
 async fn jobs_that_are_created_at_any_hour_answer_within_three_and_read_as_one_job_each() {
     let stage = Stage::start(Options::default()).await;
-    let [early, middle, late] = [MINUTE, HOUR + 47 * MINUTE, 23 * HOUR + 55 * MINUTE].map(|it| START.time() + it);
-    let has = |report: &ReleaseReport, uploads: i64| (report.rows[0].estimates[0].value - uploads).abs() < 210;
+    let [early, middle, late] =
+        [MINUTE, HOUR + 47 * MINUTE, 23 * HOUR + 55 * MINUTE].map(|it| START.time() + it);
+    let has =
+        |report: &ReleaseReport, uploads: i64| (report.rows[0].estimates[0].value - uploads).abs() < 210;
 
     create(&stage, "early", early, START).await;
     check_in(&stage, 600).await;
@@ -80,7 +84,10 @@ async fn jobs_that_are_created_at_any_hour_answer_within_three_and_read_as_one_j
 
     let jobs = stage.api.jobs().await.unwrap();
     let [job] = &Vec::from_iter(jobs.iter().filter(|it| it.name == "middle"))[..] else { panic!("{jobs:?}") };
-    assert_eq!((job.state, job.releases_scheduled, job.slots.start), (JobState::Running, 22 + 28, START.plus(24)));
+    assert_eq!(
+        (job.state, job.releases_scheduled, job.slots.start),
+        (JobState::Running, 22 + 28, START.plus(24))
+    );
     let spending = job.spending.unwrap();
     assert!(spending.budget.epsilon == 2.2 && spending.epsilon_spent > 0.3, "{spending:?}");
     assert!(stage.site.ok("job create middle.sql").contains("logged already"));
@@ -91,7 +98,8 @@ async fn jobs_that_are_created_at_any_hour_answer_within_three_and_read_as_one_j
     // Its id stands for its lead-in too.
     stage.site.ok(&format!("job retire {}", job.id));
     let lead_in = stage.api.releases("middle").await.unwrap()[0].job;
-    persist(async || (!stage.offer().await.jobs.contains(&lead_in)).then_some(()).ok_or("it is on offer")).await;
+    persist(async || (!stage.offer().await.jobs.contains(&lead_in)).then_some(()).ok_or("it is on offer"))
+        .await;
 
     create(&stage, "late", late, START.plus(24)).await;
     check_in(&stage, 600).await;

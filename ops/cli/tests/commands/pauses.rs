@@ -13,7 +13,8 @@ use crate::{
 
 fn write(stage: &Stage, name: &str, options: &str) {
     let options = format!("epsilon = {}, delta = 1e-12, {options}", greedy());
-    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) COUNT(*) AS uploads FROM check_ins");
+    let sql =
+        format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) COUNT(*) AS uploads FROM check_ins");
     fs::write(stage.site.path(&format!("{name}.sql")), sql).unwrap();
 }
 
@@ -22,7 +23,9 @@ async fn expect_on_offer(stage: &Stage, slot: Slot, names: &[&str]) {
     persist(async || {
         let (offer, mut offered) = (stage.offer().await, Vec::new());
         for id in &offer.jobs {
-            offered.extend(Some(stage.api.job(id).await?.summary).filter(|it| it.owner != "tally").map(|it| it.name));
+            offered.extend(
+                Some(stage.api.job(id).await?.summary).filter(|it| it.owner != "tally").map(|it| it.name),
+            );
         }
         anyhow::ensure!(offer.slots.contains(slot) && offered == names, "{offered:?} are on offer");
         Ok(())
@@ -53,7 +56,8 @@ async fn a_paused_job_resumes_across_a_renewal_and_when_the_job_that_paused_it_i
         stage.advance_to(midnight).await;
         expect_on_offer(&stage, midnight, &[name]).await;
     }
-    let missed = Vec::from_iter(stage.api.releases("standing").await.unwrap().iter().map(|it| it.hours_missed));
+    let missed =
+        Vec::from_iter(stage.api.releases("standing").await.unwrap().iter().map(|it| it.hours_missed));
     assert_eq!(missed[..3], [18, 24, 0]);
 
     write(&stage, "another", "days = 2, pauses = 'standing'");

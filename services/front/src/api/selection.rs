@@ -118,6 +118,7 @@ impl Selection {
         let has_day =
             |days_ago: u32| self.starts().contains(Slot(slots.start.0.saturating_sub(24 * days_ago)));
         is_of_kind
+            && self.suits(job)
             && match (has_day(0), (1..=MAX_DAYS_AGO).any(has_day)) {
                 (by_upload, by_event) if by_upload == by_event || ByDay::of(job).is_none() => by_upload,
                 (_, by_event) => by_event,
@@ -128,9 +129,10 @@ impl Selection {
         Slots { start: Slot(self.from.unwrap_or(0)), end: Slot(self.to.unwrap_or(u32::MAX)) }
     }
 
-    /// Whether `job` has releases of the chosen length.
+    /// Whether `job` has releases of the chosen length. For a lead-in, that is by default its job's shortest.
     pub(crate) fn suits(self, job: &Job) -> bool {
-        self.hours.is_none_or(|hours| job.releases.iter().any(|kind| kind.length == hours))
+        let hours = self.hours.or_else(|| Some(question::Notes::of(job).leads_into?.hours));
+        hours.is_none_or(|hours| job.releases.iter().any(|kind| kind.length == hours))
     }
 
     /// The selection in an export's query string.

@@ -46,8 +46,10 @@ impl Neighbours {
 
     /// The next that `lead_in` lacks and that there is room for. It runs until midnight, so that the day's lead-ins share it.
     pub(super) fn measuring_for_lead_in(&self, lead_in: &Arc<CheckedJob>) -> Option<Measuring> {
-        let (left, day) = (Slots { start: lead_in.slots.start.max(self.now), ..lead_in.slots }, lead_in.slots.start.day());
-        let has = |serves: &dyn Fn(&Job) -> bool| self.jobs.iter().any(|it| it.slots.covers(left) && serves(it));
+        let (left, day) =
+            (Slots { start: lead_in.slots.start.max(self.now), ..lead_in.slots }, lead_in.slots.start.day());
+        let has =
+            |serves: &dyn Fn(&Job) -> bool| self.jobs.iter().any(|it| it.slots.covers(left) && serves(it));
         let made = |term: Job| {
             let job = lead_in::hourly(&term, Slots { end: day.slots().end, ..left })?;
             let job = Job { name: self.unused_name(MEASURING_NAME, lead_in), ..job };
