@@ -122,7 +122,8 @@ pub fn file(input: &[u8]) -> bool {
     static WRITTEN: LazyLock<(Vec<u8>, Vec<Stored>)> = LazyLock::new(|| {
         let ((state, page), folder) = (voted(), Path::new("keeper"));
         fs::create_dir_all(folder).unwrap();
-        let (mut disk, mut states) = (Disk::create(folder, &[]).unwrap(), vec![Stored::default()]);
+        let (mut disk, mut states) =
+            (Disk::create(folder, &Stored::default()).unwrap(), vec![Stored::default()]);
         let promise = Change::Promise(Name::Head, KEYS.sign_ballot(Name::Head, Ballot::FENCE));
         for change in [Change::Vote(Name::Log, state.vote.unwrap(), page), promise, Change::CaughtUp] {
             let mut stored = states.last().unwrap().clone();

@@ -8,18 +8,25 @@
 //! Numbers are little-endian, and a checksum is the start of a SHA-256. A frame is written only after the one before is synced,
 //! so a power cut can tear only the last. A bad frame with a good one after it is damage. Damage to the last frame cannot be
 //! told from a tear, and is no worse than an old disk.
+//!
+//! A snapshot cuts each long list into frames. A keeper holds only their offsets in memory, and the entries that came after them.
+
+mod archive;
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::OpenOptionsExt,
+    ops::Range,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use postcard::ser_flavors::Size;
 use tlog::Hash;
 
-use crate::{Change, ProcessId, Stored};
+use self::archive::FileArchive;
+use crate::{Change, List, Name, ProcessId, Stored};
 
 const FILE: &str = "registers";
 const DRAFT: &str = "registers.new";
@@ -32,13 +39,36 @@ const HEADER_BYTES: usize = 44;
 const FRAME_HEADER_BYTES: usize = 32;
 /// What a new file leaves free for the small files beside it, on which receipts depend.
 const RESERVE_BYTES: u64 = 64 << 10;
+const SEARCH_BYTES: usize = 1 << 20;
 
 /// A keeper's file, open for appending. After any error it must be [created](Self::create) anew.
 pub struct Disk {
     file: File,
-    salt: [u8; 8],
     length: u64,
+    archives: Archives,
 }
+
+/// Reads one file's frames, even after another has taken its name.
+struct Frames {
+    source: Box<dyn Source>,
+    salt: [u8; 8],
+}
+
+trait Source: Send + Sync {
+    fn length(&self) -> io::Result<u64>;
+    /// Fewer than `count` bytes only at the end.
+    fn read(&self, at: u64, count: u64) -> io::Result<Vec<u8>>;
+}
+
+struct Archives {
+    file: Arc<Frames>,
+    lists: BTreeMap<Name, FileArchive>,
+}
+
+/// Why a snapshot cannot be written, however well the disk works from now on.
+#[derive(Debug, thiserror::Error)]
+#[error("some entries can no longer be read from the old file")]
+pub(crate) struct EntriesLost;
 
 /// A whole new file, which is synced but not yet in place.
 pub struct Draft {
@@ -73,11 +103,15 @@ impl Disk {
     /// failed to sync it, so nobody may be told of it until it has been [written anew](Self::create).
     pub fn read(folder: &Path) -> Result<(Stored, Condition), OpenError> {
         platform::create_folder(folder)?;
-        let (stored, condition) = match fs::read(folder.join(FILE)) {
-            Ok(bytes) => Self::parse(&bytes)?,
-            Err(error) if error.kind() == ErrorKind::NotFound => (Stored::default(), Condition::Whole),
-            Err(error) if error.raw_os_error() == Some(libc::EIO) => (Stored::default(), Condition::Damaged),
-            Err(error) => return Err(error.into()),
+        let file = File::open(folder.join(FILE)).map_err(OpenError::Io);
+        let (stored, condition) = match file.and_then(|file| replay(Box::new(file))) {
+            Err(OpenError::Io(error)) if error.kind() == ErrorKind::NotFound => {
+                (Stored::default(), Condition::Whole)
+            }
+            Err(OpenError::Io(error)) if error.raw_os_error() == Some(libc::EIO) => {
+                (Stored::default(), Condition::Damaged)
+            }
+            read => read?,
         };
         if condition == Condition::Damaged {
             fs::rename(folder.join(FILE), folder.join(DAMAGED))?;
@@ -86,20 +120,13 @@ impl Disk {
     }
 
     /// Replaces the file with one that holds `snapshot`, synced.
-    pub fn create(folder: &Path, snapshot: &[Change]) -> io::Result<Self> {
+    pub fn create(folder: &Path, snapshot: &Stored) -> io::Result<Self> {
         Draft::write(folder, snapshot)?.install(&[])
     }
 
     /// The state that a file's bytes hold.
     pub fn parse(bytes: &[u8]) -> Result<(Stored, Condition), OpenError> {
-        let mut stored = Stored::default();
-        let condition = match parse_header(bytes) {
-            Some((VERSION, salt)) => replay(bytes, &salt, &mut stored),
-            Some((version, _)) if version > VERSION => return Err(OpenError::Newer(version)),
-            _ => Condition::Damaged,
-        };
-        stored.has_caught_up &= condition != Condition::Damaged;
-        Ok((stored, condition))
+        replay(Box::new(bytes.to_vec()))
     }
 
     /// Once this returns, the changes outlive a power cut.
@@ -113,13 +140,18 @@ impl Disk {
         self.length
     }
 
+    /// The starts of the snapshot's lists, which are read from this file.
+    pub(crate) fn archives(&self) -> impl Iterator<Item = (Name, List)> {
+        self.archives.lists.iter().map(|(name, archive)| (*name, archive.list()))
+    }
+
     fn write_frame(&mut self, changes: &[Change]) -> io::Result<()> {
         let mut frame =
             postcard::to_extend(changes, vec![0; FRAME_HEADER_BYTES]).expect("changes always encode");
         let (header, payload) = frame.split_at_mut(FRAME_HEADER_BYTES);
         header[..8].copy_from_slice(&self.length.to_le_bytes());
         header[8..16].copy_from_slice(&(payload.len() as u64).to_le_bytes());
-        let sum = checksum(&[&self.salt, &header[..16], payload]);
+        let sum = checksum(&[&self.archives.file.salt, &header[..16], payload]);
         header[16..].copy_from_slice(&sum);
         self.length += frame.len() as u64;
         self.file.write_all(&frame)
@@ -128,7 +160,7 @@ impl Disk {
 
 impl Draft {
     /// Writes `snapshot` beside the file that is in use, which can be appended to meanwhile.
-    pub fn write(folder: &Path, snapshot: &[Change]) -> io::Result<Self> {
+    pub fn write(folder: &Path, snapshot: &Stored) -> io::Result<Self> {
         // One that a crash has left takes room.
         _ = fs::remove_file(folder.join(DRAFT));
         let space = rustix::fs::statvfs(folder)?;
@@ -136,10 +168,8 @@ impl Draft {
     }
 
     /// The same on a disk with so many bytes free. It writes nothing unless that would leave room for watermarks.
-    pub fn write_within(folder: &Path, snapshot: &[Change], free_bytes: u64) -> io::Result<Self> {
-        let changes =
-            postcard::serialize_with_flavor(snapshot, Size::default()).expect("changes always encode");
-        let needed = (changes + snapshot.len() * (FRAME_HEADER_BYTES + 1)) as u64 + RESERVE_BYTES;
+    pub fn write_within(folder: &Path, snapshot: &Stored, free_bytes: u64) -> io::Result<Self> {
+        let needed = snapshot.most_bytes(FRAME_HEADER_BYTES as u64 + 1) + RESERVE_BYTES;
         if free_bytes < needed {
             let why =
                 format!("No space left on device: {needed} bytes are needed, and {free_bytes} are free");
@@ -149,14 +179,20 @@ impl Draft {
         Self::write_whole(folder, snapshot).inspect_err(|_| _ = fs::remove_file(folder.join(DRAFT)))
     }
 
-    fn write_whole(folder: &Path, snapshot: &[Change]) -> io::Result<Self> {
+    fn write_whole(folder: &Path, snapshot: &Stored) -> io::Result<Self> {
         let mut file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(folder.join(DRAFT))?;
         let salt = ProcessId::generate().0.to_le_bytes();
         let header = [&MAGIC[..], &VERSION.to_le_bytes(), &salt].concat();
         file.write_all(&[&header[..], &checksum(&[&header])].concat())?;
-        let mut disk = Disk { file, salt, length: HEADER_BYTES as u64 };
-        snapshot.chunks(1).try_for_each(|change| disk.write_frame(change))?;
+        let archives =
+            Archives::of(Arc::new(Frames { source: Box::new(File::open(folder.join(DRAFT))?), salt }));
+        let mut disk = Disk { file, length: HEADER_BYTES as u64, archives };
+        for change in snapshot.changes() {
+            let frame = [change.ok_or_else(|| io::Error::other(EntriesLost))?];
+            disk.archives.note(disk.length, &frame);
+            disk.write_frame(&frame)?;
+        }
         // An empty frame, so that damage to the snapshot is never in the last one.
         disk.append(&[])?;
         Ok(Self { disk, folder: folder.to_owned() })
@@ -179,30 +215,95 @@ fn parse_header(bytes: &[u8]) -> Option<(u32, [u8; 8])> {
     (checksum(&[header]) == *sum).then_some((u32::from_le_bytes(*version), salt.try_into().ok()?))
 }
 
-fn replay(bytes: &[u8], salt: &[u8; 8], stored: &mut Stored) -> Condition {
-    let mut at = HEADER_BYTES;
-    while let Some(payload) = frame_at(bytes, salt, at) {
-        let changes = postcard::from_bytes::<Vec<Change>>(payload);
-        if !changes.is_ok_and(|changes| changes.into_iter().all(|change| stored.apply(change))) {
-            return Condition::Damaged;
+fn replay(source: Box<dyn Source>) -> Result<(Stored, Condition), OpenError> {
+    let (mut stored, length) = (Stored::default(), source.length()?);
+    let frames = match parse_header(&source.read(0, HEADER_BYTES as u64)?) {
+        Some((VERSION, salt)) => Arc::new(Frames { source, salt }),
+        Some((version, _)) if version > VERSION => return Err(OpenError::Newer(version)),
+        _ => return Ok((stored, Condition::Damaged)),
+    };
+    let (mut at, mut archives) = (HEADER_BYTES as u64, Archives::of(frames.clone()));
+    let condition = loop {
+        let Some(payload) = frames.read(at)? else {
+            break match at == length {
+                true => Condition::Whole,
+                false if frames.has_any_in(at..length)? => Condition::Damaged,
+                false => Condition::Torn,
+            };
+        };
+        let Ok(changes) = postcard::from_bytes::<Vec<Change>>(&payload) else { break Condition::Damaged };
+        let archived = archives.note(at, &changes).map(|(name, archive)| (name, archive.list()));
+        if !changes.into_iter().all(|change| stored.apply(change)) {
+            break Condition::Damaged;
         }
-        at += FRAME_HEADER_BYTES + payload.len();
+        stored.share_archives(archived);
+        at += (FRAME_HEADER_BYTES + payload.len()) as u64;
+    };
+    stored.forget_votes(|name, vote, list| list.length() < name.entries_kept(vote.end));
+    stored.has_caught_up &= condition != Condition::Damaged;
+    Ok((stored, condition))
+}
+
+impl Frames {
+    /// The salt keeps an entry's bytes, or a block of an older file, from passing for a frame.
+    fn read(&self, at: u64) -> io::Result<Option<Vec<u8>>> {
+        let header = self.source.read(at, FRAME_HEADER_BYTES as u64)?;
+        let Some((length, sum)) =
+            header.strip_prefix(&at.to_le_bytes()).and_then(|it| it.split_first_chunk())
+        else {
+            return Ok(None);
+        };
+        let payload = self.source.read(at + FRAME_HEADER_BYTES as u64, u64::from_le_bytes(*length))?;
+        Ok((checksum(&[&self.salt, &header[..16], &payload]) == sum).then_some(payload))
     }
-    if at == bytes.len() {
-        Condition::Whole
-    } else if (at..bytes.len()).any(|later| frame_at(bytes, salt, later).is_some()) {
-        Condition::Damaged
-    } else {
-        Condition::Torn
+
+    fn has_any_in(&self, offsets: Range<u64>) -> io::Result<bool> {
+        for start in offsets.step_by(SEARCH_BYTES) {
+            let bytes = self.source.read(start, SEARCH_BYTES as u64 + 7)?;
+            for (at, _) in (start..).zip(bytes.windows(8)).filter(|(at, field)| at.to_le_bytes() == *field) {
+                if self.read(at)?.is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 }
 
-/// The salt keeps an entry's bytes, or a block of an older file, from passing for a frame.
-fn frame_at<'a>(bytes: &'a [u8], salt: &[u8; 8], at: usize) -> Option<&'a [u8]> {
-    let (length, rest) = bytes[at..].strip_prefix(&(at as u64).to_le_bytes())?.split_first_chunk()?;
-    let (sum, rest) = rest.split_first_chunk()?;
-    let payload = rest.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
-    (checksum(&[salt, &bytes[at..at + 16], payload]) == *sum).then_some(payload)
+impl Archives {
+    fn of(file: Arc<Frames>) -> Self {
+        Self { file, lists: BTreeMap::new() }
+    }
+
+    /// The archive that has grown by the frame at `offset`, if any has.
+    fn note(&mut self, offset: u64, frame: &[Change]) -> Option<(Name, &FileArchive)> {
+        let [Change::Vote(name, _, page)] = frame else { return None };
+        page.entries.first()?;
+        let archive = self.lists.entry(*name).or_insert_with(|| FileArchive::new(self.file.clone()));
+        archive.add(offset, page).then_some((*name, archive))
+    }
+}
+
+impl Source for File {
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read(&self, at: u64, count: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; count.min(Source::length(self)?.saturating_sub(at)) as usize];
+        self.read_exact_at(&mut bytes, at).map(|()| bytes)
+    }
+}
+
+impl Source for Vec<u8> {
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.len() as u64)
+    }
+
+    fn read(&self, at: u64, count: u64) -> io::Result<Vec<u8>> {
+        let rest = self.get(at as usize..).unwrap_or_default();
+        Ok(rest[..count.min(rest.len() as u64) as usize].to_vec())
+    }
 }
 
 fn checksum(parts: &[&[u8]]) -> [u8; 16] {

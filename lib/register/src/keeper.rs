@@ -62,6 +62,18 @@ impl Keeper {
         &self.stored
     }
 
+    /// See [`Stored::share_archives`].
+    pub(crate) fn share_archives(&mut self, lists: impl IntoIterator<Item = (Name, crate::List)>) {
+        self.stored.share_archives(lists);
+    }
+
+    /// What a restart as `process` would make of it, on a file that is damaged.
+    pub(crate) fn without_archives(&self, process: ProcessId) -> Self {
+        let mut stored = self.stored.clone();
+        stored.forget_votes(|_, _, list| list.archived_length() > 0);
+        Self::start(self.seats, self.seat, self.keys.clone(), process, stored)
+    }
+
     /// How far it has caught up.
     pub fn status(&self) -> Status {
         match (&self.joining, self.stored.has_caught_up) {

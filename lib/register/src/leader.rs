@@ -139,6 +139,11 @@ impl Leader {
         self.caller.list = list;
     }
 
+    /// See [`List::share_archive_of`].
+    pub fn share_archive_of(&mut self, other: &List) {
+        self.caller.list.share_archive_of(other);
+    }
+
     /// Stops leading, but keeps the stamps and the entries.
     pub fn into_caller(self) -> Caller {
         self.caller

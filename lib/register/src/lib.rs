@@ -52,7 +52,7 @@ pub use keeper::Keeper;
 pub use keys::{Keys, PublicKey, Scheme, Signature, Signed};
 pub use leader::{Leader, TooLong};
 pub use lineage::{Ancestry, Lineage};
-pub use list::List;
+pub use list::{Archive, List};
 pub use message::{Answer, Outcome, Page, Request, Span, Stamp, State, Status, Summary};
 pub use names::{Ballot, End, Horizon, MAX_SEATS, Name, Owner, ProcessId, Seats, Vote};
 pub use read::Read;

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
+    future::pending,
     io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
@@ -11,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use axum::{Router, body::Body, extract::State, http, response::IntoResponse, routing::post};
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use platform::Seed;
 use tokio::{
     sync::{Notify, watch},
@@ -21,8 +22,9 @@ use transport::{Problem, StatusCode, read_body};
 
 use crate::{
     Ancestry, Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine,
-    Message, Owner, ProcessId, PublicKey, Request, Seat, Status,
+    Message, Owner, ProcessId, PublicKey, Request, Seat, Status, Stored,
     client::PATH,
+    disk::EntriesLost,
     link::{LinkKey, MAC_HEADER, Sender},
     wire::MAX_MESSAGE_BYTES,
 };
@@ -30,8 +32,9 @@ use crate::{
 /// No register takes more than 320 bytes of one.
 const MAX_SUMMARY_BYTES: usize = crate::MAX_REGISTERS * 320;
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
-/// The file is written anew when it has grown by this, and to twice its size.
-const COMPACT_AFTER_BYTES: u64 = 16 << 20;
+/// The file is written anew when it has doubled, within these bounds. Until then, the new entries are in memory too.
+const MIN_GROWTH_BYTES: u64 = 16 << 20;
+const MAX_GROWTH_BYTES: u64 = 128 << 20;
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(1);
 const REPORT_JOIN_EVERY: Duration = Duration::from_secs(60);
 
@@ -80,7 +83,7 @@ impl Server {
             .context("this keeper's key is in none of the seats")?;
         let peers = Keepers::new(MAX_SUMMARY_BYTES, &seats, keys.clone(), seed.bytes())?;
         let (stored, condition) = Disk::read(&folder).with_context(|| folder.display().to_string())?;
-        let disk = Disk::create(&folder, &stored.snapshot());
+        let disk = Disk::create(&folder, &stored);
         if condition == Condition::Damaged {
             tracing::warn!(
                 "the registers in {} are damaged, and will be copied from the other keepers",
@@ -108,14 +111,7 @@ impl Server {
             disk_problem: watch::Sender::new(None),
         }));
         let running = server.clone();
-        Ok((server, async move {
-            tokio::join!(
-                running.keep_writing(folder, disk),
-                running.catch_up(&peers),
-                running.learn_lineages(&peers)
-            )
-            .0
-        }))
+        Ok((server, async move { running.run(folder, disk, peers).await }))
     }
 
     /// `POST /register`, for the owners and the peers.
@@ -156,6 +152,23 @@ impl Server {
         (result, *changes_made)
     }
 
+    /// A keeper whose old entries can no longer be read starts again in place, as a new process with no lineage.
+    async fn run(&self, folder: PathBuf, mut disk: io::Result<Disk>, peers: Keepers) -> Infallible {
+        loop {
+            let joining = async { tokio::join!(self.catch_up(&peers), self.learn_lineages(&peers)) };
+            let lost = tokio::select! {
+                biased;
+                lost = self.keep_writing(&folder, disk) => lost,
+                never = joining.then(|_| pending()) => return never,
+            };
+            tracing::warn!("{lost} in {}, and will be copied from the other keepers", folder.display());
+            self.change(|keeper, ancestry| {
+                (*keeper, *ancestry) = (keeper.without_archives(ProcessId::generate()), Ancestry::default());
+            });
+            disk = Err(io::Error::other("the file is damaged"));
+        }
+    }
+
     /// Each peer is asked once, and nothing waits for it. Without these, a writer must have counted this process's sources.
     async fn learn_lineages(&self, peers: &Keepers) {
         let learn = async |seat| {
@@ -180,12 +193,15 @@ impl Server {
     }
 
     /// A failed sync may have lost any write before it. Memory still has them all, so the file is then written anew.
-    async fn keep_writing(&self, folder: PathBuf, mut disk: io::Result<Disk>) -> Infallible {
+    async fn keep_writing(&self, folder: &Path, mut disk: io::Result<Disk>) -> EntriesLost {
         loop {
             let error = match disk {
-                Ok(disk) => self.append_and_compact(&folder, disk).await,
+                Ok(disk) => self.append_and_compact(folder, disk).await,
                 Err(error) => error,
             };
+            if error.get_ref().is_some_and(|cause| cause.is::<EntriesLost>()) {
+                return EntriesLost;
+            }
             if self.0.disk_problem.send_replace(Some(error.to_string())).is_none() {
                 tracing::error!(
                     "cannot write the registers in {}, and answers wait: {error}",
@@ -193,7 +209,7 @@ impl Server {
                 );
             }
             tokio::time::sleep(RETRY_DISK_AFTER).await;
-            let ((_, snapshot, changes_made), folder) = (self.take_unwritten(true), folder.clone());
+            let ((_, snapshot, changes_made), folder) = (self.take_unwritten(true), folder.to_owned());
             disk = blocking(move || Disk::create(&folder, &snapshot)).await;
             if disk.is_ok() {
                 self.0.disk_problem.send_replace(None);
@@ -204,7 +220,7 @@ impl Server {
 
     /// Returns only with an error. Appends go on while a draft is written.
     async fn append_and_compact(&self, folder: &Path, mut disk: Disk) -> io::Error {
-        let mut compact_at = self.next_compaction(&disk);
+        let mut compact_at = self.take_up(&disk);
         let mut drafting: Option<(JoinHandle<io::Result<Draft>>, Vec<Change>)> = None;
         loop {
             self.0.has_changes.notified().await;
@@ -216,7 +232,7 @@ impl Server {
                 let draft = draft.await.map_err(io::Error::other);
                 blocking(move || draft??.install(&since))
                     .await
-                    .inspect(|disk| compact_at = self.next_compaction(disk))
+                    .inspect(|disk| compact_at = self.take_up(disk))
             } else {
                 if let Some((_, since)) = &mut drafting {
                     since.extend(changes.iter().cloned());
@@ -243,15 +259,17 @@ impl Server {
         }
     }
 
-    /// All keepers' files grow alike. Each seat waits a little longer than the last, so that a quorum is seldom slowed at once.
-    fn next_compaction(&self, disk: &Disk) -> u64 {
-        disk.length() + disk.length().max(COMPACT_AFTER_BYTES) * (8 + self.0.seat as u64) / 8
+    /// Leaves the old entries to a file that has just been written. Returns the length at which to write the next.
+    fn take_up(&self, disk: &Disk) -> u64 {
+        self.memory().keeper.share_archives(disk.archives());
+        // All keepers' files grow alike. Each seat waits a little longer than the last, so that a quorum is seldom slowed at once.
+        disk.length() + disk.length().clamp(MIN_GROWTH_BYTES, MAX_GROWTH_BYTES) * (8 + self.0.seat as u64) / 8
     }
 
     /// Also a snapshot that includes them, if that is wanted, and how many changes there have then been.
-    fn take_unwritten(&self, with_snapshot: bool) -> (Vec<Change>, Vec<Change>, u64) {
+    fn take_unwritten(&self, with_snapshot: bool) -> (Vec<Change>, Stored, u64) {
         let mut memory = self.memory();
-        let snapshot = if with_snapshot { memory.keeper.stored().snapshot() } else { Vec::new() };
+        let snapshot = if with_snapshot { memory.keeper.stored().clone() } else { Stored::default() };
         (std::mem::take(&mut memory.unwritten), snapshot, memory.changes_made)
     }
 

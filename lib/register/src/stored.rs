@@ -1,10 +1,15 @@
 //! What a keeper must not forget, as a function of the changes that it has written down.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Horizon, List, Name, Owner, Page, Signed, State, Vote};
+use crate::{Ballot, Horizon, List, Name, Owner, Page, Signed, State, Vote, disk::EntriesLost};
+
+pub(crate) const ENTRIES_PER_CHANGE: u64 = 256;
+/// No change takes more, besides its entries.
+const MAX_BARE_CHANGE_BYTES: u64 = 256;
 
 /// One step of a keeper's state. These are what its file holds, so their encoding must not change.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,16 +60,60 @@ impl Stored {
         true
     }
 
-    /// The fewest changes that lead from an empty disk to this state. They share the entries' bytes.
+    /// Changes that lead from an empty disk to this state, or `None` in place of one that an archive cannot give.
+    /// A long list's vote is repeated with each part of it.
+    pub(crate) fn changes(&self) -> impl Iterator<Item = Option<Change>> {
+        let registers = self.registers.iter().flat_map(|(&name, Register { state, list })| {
+            let parts = move |vote| {
+                let starts = (0..list.length().max(1)).step_by(ENTRIES_PER_CHANGE as usize);
+                starts.map(move |from| {
+                    Some(Change::Vote(name, vote, list.page_from(from, ENTRIES_PER_CHANGE)?))
+                })
+            };
+            let promise = state.promise.map(|ballot| Some(Change::Promise(name, ballot)));
+            promise.into_iter().chain(state.vote.into_iter().flat_map(parts))
+        });
+        let horizons = self.horizons.values().map(|horizon| Some(Change::Finish(*horizon)));
+        horizons.chain(registers).chain(self.has_caught_up.then_some(Some(Change::CaughtUp)))
+    }
+
+    /// At least as many bytes as those changes take, with `overhead` for each. It reads no archive.
+    pub(crate) fn most_bytes(&self, overhead: u64) -> u64 {
+        let lists = || self.registers.values().map(|register| &register.list);
+        let parts: u64 = lists().map(|list| 2 + list.length() / ENTRIES_PER_CHANGE).sum();
+        (parts + self.horizons.len() as u64 + 1) * (MAX_BARE_CHANGE_BYTES + overhead)
+            + lists().map(List::most_bytes).sum::<u64>()
+    }
+
+    /// All the changes that lead from an empty disk to this state. It panics if an archive cannot be read.
     pub fn snapshot(&self) -> Vec<Change> {
-        let mut changes = Vec::from_iter(self.horizons.values().copied().map(Change::Finish));
-        for (&name, Register { state, list }) in &self.registers {
-            let page = Page { entries: list.entries(0).cloned().collect(), ..Page::default() };
-            changes.extend(state.promise.map(|ballot| Change::Promise(name, ballot)));
-            changes.extend(state.vote.map(|vote| Change::Vote(name, vote, page)));
+        self.changes().collect::<Option<_>>().expect("every entry can be read")
+    }
+
+    /// Forgets each vote that `is_lost`, with its entries. If there is any, the keeper counts as empty.
+    pub(crate) fn forget_votes(&mut self, is_lost: impl Fn(Name, Vote, &List) -> bool) {
+        for (&name, Register { state, list }) in &mut self.registers {
+            if state.vote.take_if(|vote| is_lost(name, vote.value, list)).is_some() {
+                (*list, self.has_caught_up) = (List::default(), false);
+            }
         }
-        changes.extend(self.has_caught_up.then_some(Change::CaughtUp));
-        changes
+    }
+
+    /// Frees the memory of the entries that these lists have archived.
+    pub(crate) fn share_archives(&mut self, lists: impl IntoIterator<Item = (Name, List)>) {
+        for (name, list) in lists {
+            if let Some(register) = self.registers.get_mut(&name) {
+                register.list.share_archive_of(&list);
+            }
+        }
+    }
+
+    /// All the entries under one register's vote, if it has one.
+    pub fn entries(&self, name: Name) -> io::Result<Option<Vec<Bytes>>> {
+        let list = self.registers.get(&name).filter(|it| it.state.vote.is_some()).map(|it| &it.list);
+        let read =
+            |list: &List| list.page_from(0, list.length()).ok_or_else(|| io::Error::other(EntriesLost));
+        Ok(list.map(read).transpose()?.map(|page| page.entries))
     }
 
     /// One register's promise and vote.

@@ -33,7 +33,7 @@ fn history() -> Vec<Change> {
 /// As a keeper does when it starts.
 fn open(folder: &Path) -> Result<(Disk, Stored, Condition), OpenError> {
     let (stored, condition) = Disk::read(folder)?;
-    Ok((Disk::create(folder, &stored.snapshot())?, stored, condition))
+    Ok((Disk::create(folder, &stored)?, stored, condition))
 }
 
 fn after(changes: &[Change]) -> Stored {
@@ -60,12 +60,7 @@ fn a_power_cut_at_any_sync_loses_no_confirmed_change_and_is_never_called_damage(
         let (mut disk, mut points) = (open(&folder).unwrap().0, Vec::new());
         for (done, change) in history.chunks(1).enumerate() {
             match done {
-                3 => {
-                    disk = Draft::write(&folder, &after(&history[..done]).snapshot())
-                        .unwrap()
-                        .install(change)
-                        .unwrap()
-                }
+                3 => disk = Draft::write(&folder, &after(&history[..done])).unwrap().install(change).unwrap(),
                 5 => {
                     disk = open(&folder).unwrap().0;
                     disk.append(change).unwrap();
@@ -154,15 +149,40 @@ fn a_file_of_format_1_opens_whole() {
 fn a_draft_that_finds_the_disk_full_is_removed() {
     let folder = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink("/dev/full", folder.path().join("registers.new")).unwrap();
-    assert!(Draft::write_within(folder.path(), &history(), u64::MAX).is_err());
+    assert!(Draft::write_within(folder.path(), &after(&history()), u64::MAX).is_err());
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
 }
 
 #[test]
 fn lg11_a_draft_that_would_take_the_last_of_the_room_is_not_begun() {
     let folder = tempfile::tempdir().unwrap();
-    let length = Disk::create(folder.path(), &history()).unwrap().length();
-    let refusal = Draft::write_within(folder.path(), &history(), length).err().expect("it fills the disk");
+    let length = Disk::create(folder.path(), &after(&history())).unwrap().length();
+    let refusal =
+        Draft::write_within(folder.path(), &after(&history()), length).err().expect("it fills the disk");
     assert_eq!(refusal.kind(), std::io::ErrorKind::StorageFull);
-    assert!(Draft::write_within(folder.path(), &history(), length + (1 << 20)).is_ok());
+    assert!(Draft::write_within(folder.path(), &after(&history()), length + (1 << 20)).is_ok());
+}
+
+#[test]
+fn a_long_list_is_read_whole_or_its_vote_is_forgotten() {
+    let (folder, keys) = (tempfile::tempdir().unwrap(), Keys::of_owner(Owner::Issuer, &[1; 32]));
+    let page =
+        Page { entries: (0..700_u32).map(|n| n.to_le_bytes().to_vec().into()).collect(), ..Page::default() };
+    let end = End { length: 700, hash: List::from_iter(page.entries.clone()).hash_at(700).unwrap(), slot: 0 };
+    let vote = keys.sign_vote(RUN, Vote { ballot: Ballot::default(), end });
+    let whole = after(&[Change::Vote(RUN, vote, page), Change::CaughtUp]);
+    Disk::create(folder.path(), &whole).unwrap();
+    for _ in 0..2 {
+        let stored = open(folder.path()).unwrap().1;
+        assert_eq!(stored.snapshot(), whole.snapshot());
+        assert_eq!(List::from_iter(stored.entries(RUN).unwrap().unwrap()).hash_at(700), Some(end.hash));
+    }
+    let bytes = fs::read(folder.path().join("registers")).unwrap();
+    let archived = Disk::read(folder.path()).unwrap().0;
+    let has_room =
+        |spare: usize| Draft::write_within(folder.path(), &archived, (bytes.len() + spare) as u64).is_ok();
+    assert_eq!([(64 << 10) - 1, 72 << 10].map(has_room), [false, true]);
+    for length in 0..bytes.len() - 100 {
+        assert_eq!(Disk::parse(&bytes[..length]).unwrap().0.snapshot(), [], "{length} bytes");
+    }
 }

@@ -39,10 +39,12 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
     let (joiner, joining) = (server.clone(), setup.is_joining.clone());
     joining.send_replace(true);
     tasks.spawn(async move {
-        while joiner.status() != Status::Ready {
-            sleep(LOOK_AGAIN_AFTER).await;
+        // A keeper that finds its file damaged joins again.
+        loop {
+            let is_joining = joiner.status() != Status::Ready;
+            joining.send_replace(is_joining);
+            sleep(if is_joining { LOOK_AGAIN_AFTER } else { TEST_THE_DISK_EVERY }).await;
         }
-        joining.send_replace(false);
     });
     // An answer would only wait, and the caller would not learn why.
     let problem = server.disk_problem();

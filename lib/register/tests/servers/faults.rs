@@ -151,3 +151,59 @@ async fn a_list_of_many_pages_outlives_the_wiping_of_every_keeper_in_turn() {
     soon(read.found()).await.unwrap();
     assert!(read.machine.into_caller().list() == leader.machine.list());
 }
+
+#[tokio::test]
+async fn a_long_list_is_served_from_disk_and_copied_again_if_it_rots_there() {
+    let mut cluster = Cluster::running().await;
+    let keepers = cluster.keepers(Owner::Ledger);
+    let mut taking = keepers.take_over(keepers.caller(Name::Log));
+    soon(taking.won()).await.unwrap();
+    let mut leader = taking.into_leader();
+    let mut append = async |megabytes| {
+        for _ in 0..megabytes {
+            (0..250).for_each(|byte| _ = leader.machine.append(vec![byte; 4000].into()).unwrap());
+            soon(leader.commit()).await.unwrap();
+        }
+    };
+    append(20).await;
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.until_ready(&[0]).await;
+    // Only now is it sure to have them all, so this start leaves them all on the disk.
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.until_ready(&[0]).await;
+    let process = async || Some(keepers.call(0, &register::Request::Hello).await.ok()?.stamp.process);
+    let before = soon(async {
+        loop {
+            if let Some(it) = process().await {
+                break it;
+            }
+        }
+    })
+    .await;
+    let file = fs::File::options().write(true).open(cluster.folder(0).join("registers")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"rot", 1 << 20).unwrap();
+    soon(async {
+        while process().await.is_none_or(|it| it == before) {
+            append(1).await;
+        }
+    })
+    .await;
+    append(40).await;
+    cluster.until_ready(&[0]).await;
+
+    for seat in [0, 1, 2, 3, 0, 0] {
+        cluster.kill(seat);
+        cluster.start(seat);
+        cluster.until_ready(&[seat]).await;
+    }
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", cluster.processes[0].as_ref().unwrap().id())).unwrap();
+    let peak_kb: u64 =
+        status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(peak_kb < 50_000, "it took {peak_kb} kB to start on at least 80 MB of entries");
+    let mut read = keepers.drive(keepers.caller(Name::Log).read());
+    soon(read.found()).await.unwrap();
+    assert!(read.machine.into_caller().list() == leader.machine.list());
+}
