@@ -131,3 +131,12 @@ fn one_that_lacks_a_region_of_a_job_does_not_serve_it() {
         |roll: u32, job| of(job).is_counted_by(&of(roll).roll(None, Day(0), rolls::EPSILON).unwrap());
     assert_eq!([serves(2, 2), serves(3, 2), serves(2, 3)], [true, true, false]);
 }
+
+#[test]
+fn an_app_that_answers_a_job_answers_its_rolls() {
+    for rest in ["COUNT(*) FROM warnings", BY_SENDER, BY_REGION, OF_A_DOMAIN] {
+        let rolls = rolls::lacking(&job("releases = '1h'", rest), Day(0), &schema(), &[]);
+        let is_answered = |roll: &Job| schema().can_answer(roll, &roll.question.parse().unwrap());
+        assert!(!rolls.is_empty() && rolls.iter().all(is_answered), "{rest}");
+    }
+}
