@@ -28,7 +28,9 @@ async fn create(stage: &Stage, name: &str, time: u64, first: Slot) {
     assert!(has_row(&said, "privacy epsilon 2.2, delta 2e-11,"), "{said}");
     let release = persist(async || stage.api.releases(name).await).await[0];
     assert_eq!((release.slots.start, release.slots.len()), (first, 1));
-    stage.advance_to_time(stage.api.time().await.unwrap().witnessed_time.max(first.time()) + MINUTE).await;
+    if first.time() > time {
+        stage.advance_to(first).await;
+    }
     wait_until_offered(&stage.site, release.job).await;
 }
 
@@ -92,8 +94,8 @@ async fn jobs_that_are_created_at_any_hour_answer_within_three_and_read_as_one_j
     assert!(spending.budget.epsilon == 2.2 && spending.epsilon_spent > 0.3, "{spending:?}");
     assert!(stage.site.ok("job create middle.sql").contains("logged already"));
     assert_eq!(stage.site.ok("job list").matches(" middle ").count(), 1);
-    let rows = |options: &str| stage.site.ok(&format!("release export middle {options}")).lines().count() - 1;
-    assert_eq!([rows(""), rows("--hours 1")], [0, 1], "a table of days has no hours");
+    let rows = |options: &str| stage.site.ok(&format!("release export middle{options}")).lines().count() - 1;
+    assert_eq!([rows(""), rows(" --hours 1")], [0, 1], "a table of days has no hours");
 
     // Its id stands for its lead-in too.
     stage.site.ok(&format!("job retire {}", job.id));

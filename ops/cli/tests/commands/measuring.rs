@@ -97,7 +97,7 @@ async fn a_plans_bound_has_the_job_that_measures_and_the_coming_terms_of_others(
         query::coverage::job("coverage", START, &schema()),
     ];
     assert!(is_bound_of(&jobs));
-    jobs.push(job("weekly", "epsilon = 1.5, days = 7, renew = TRUE"));
+    jobs.push(job("weekly", "epsilon = 1.5, days = 7, renew = TRUE, start = '2030-01-01'"));
     eventually(|| stage.site.run("job create weekly.sql"));
     for front in stage.fronts() {
         persist(async || front.job("weekly").await).await;

@@ -104,7 +104,11 @@ async fn a_name_has_one_job_at_a_time_and_retiring_it_retires_them_all() {
     site.fails("job create phones.sql", "another job named phones");
     write("epsilon = 0.2, start = '2030-01-08'");
     site.ok("job create phones.sql");
-    assert_eq!(site.ok("release list phones").matches("open").count(), 14);
+    assert_eq!(
+        site.ok("release list phones").matches("open").count(),
+        1 + 14,
+        "a lead-in of one hour, and two weeks"
+    );
 
     site.ok("job retire phones");
     assert_eq!(site.ok("job list").matches("retired").count(), 2);
