@@ -63,7 +63,7 @@ pub(crate) enum Skip {
         "its privacy budget needs a meter, and this device cannot tell whether a backup has set that back"
     )]
     Meter,
-    #[error("its narrow counters do not agree with its other counters or with its budget")]
+    #[error("its question does not agree with its counters, its cohorts or its budget")]
     Sample,
 }
 
@@ -79,7 +79,7 @@ impl<'a> Agenda<'a> {
             let question = allowance.spend(job, cost).map_err(Skip::from).and_then(|()| {
                 let [question, counted] = verified.known.questions.get(&job.id()).ok_or(Skip::Newer)?;
                 let reads_domains = check_needs(job, question, config, state)?;
-                question.sample.as_ref().is_none_or(|it| it.fits(job)).then_some(()).ok_or(Skip::Sample)?;
+                question.fits(job).then_some(()).ok_or(Skip::Sample)?;
                 let tariff =
                     Tariff::of(job, verified.slot).map(|it| check_tariff(it, config, state.installed));
                 answered.push(Answered {

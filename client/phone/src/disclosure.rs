@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use privacy::Budget;
 use protocol::{Build, CheckedJob, CohortKey, Domain, Slot, decode, encode};
-use question::{OTHER, Question, Value, domain_name};
+use question::{OTHER, Question, Value};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
@@ -122,11 +122,11 @@ impl PaddedDisclosure {
         agenda: &Agenda<'_>,
     ) {
         let (mut told, mut room) = (Told::new(), ANSWER_BYTES);
-        for answered @ Answered { item, job, .. } in &agenda.answered {
+        for answered @ Answered { item, job, question, .. } in &agenda.answered {
             let cohorts = Cohort::all_in(&metered.record, answered, verified);
             told.push((*item, metered.held_back.contains(&job.id()), cohorts));
             room += ANSWER_BYTES
-                + FIELD_BYTES * job.max_cohorts as usize * (job.dimensions.len() + job.columns());
+                + FIELD_BYTES * job.max_cohorts as usize * (question.dimensions(job).count() + job.columns());
         }
         if !is_in_time {
             told = vec![(OUT_OF_TIME, false, Vec::new())];
@@ -167,10 +167,12 @@ impl Cohort {
     }
 
     fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known, question: &Question) -> Self {
+        let (mut domain, beside) = job.is_opaque().then(|| question.unpack(cohort)).flatten().unzip();
         let positions = job.positions(cohort.number().unwrap_or_default());
-        let labels = job.dimensions.iter().zip(positions).filter_map(|(dimension, position)| {
+        let positions = positions.into_iter().chain(beside.unwrap_or_default());
+        let labels = question.dimensions(job).zip(positions).filter_map(|(dimension, position)| {
             let value = match dimension.domain {
-                Domain::Opaque => Value::Name(domain_name::unpack(cohort)?),
+                Domain::Opaque => Value::Name(domain.take()?),
                 _ if question.other_in(dimension) == Some(position) => Value::Name(OTHER.into()),
                 _ if question.rollup && position == dimension.domain.size() - 1 => {
                     Value::Name("(all)".into())

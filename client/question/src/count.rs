@@ -5,7 +5,7 @@ use std::{cell::LazyCell, cmp::Reverse, collections::BTreeSet, iter};
 use protocol::{Cell, CheckedJob, CohortKey, Dimension, Domain, Hash};
 use zeroize::Zeroizing;
 
-use crate::{Expr, Question, Row, Value, domain_name};
+use crate::{Expr, Question, Row, Value};
 
 /// The long lists of names that jobs keep in blobs.
 pub trait Lists {
@@ -31,6 +31,15 @@ pub struct Touched {
     pub counted_rows: u32,
     /// How many dimensions are rolled up in it.
     pub level: usize,
+    /// The cell's counts in 64 bits, if some counter has a [unit](crate::Sample::unit). Otherwise it is empty.
+    large: Zeroizing<Vec<u64>>,
+}
+
+impl Touched {
+    /// What the rows add to the counter at this place.
+    pub fn sum(&self, counter: usize) -> u64 {
+        self.large.get(counter).copied().unwrap_or_else(|| self.cell.counts[counter].into())
+    }
 }
 
 impl Question {
@@ -73,14 +82,17 @@ impl Question {
         lists: &impl Lists,
     ) -> Vec<Touched> {
         let (mut touched, steps) = (Vec::<Touched>::new(), LazyCell::new(|| self.steps()));
+        let large = if self.has_units() { job.counters.len() } else { 0 };
         for row in rows.filter(|row| self.selects(row)) {
             let earlier: Vec<_> =
                 iter::successors(row.as_counted(), Row::as_counted).filter(|it| self.selects(it)).collect();
-            // Its place among an earlier upload's first rows is not known, and no count can be taken back.
+            // Neither its place nor its weight among an earlier upload's rows is known, and no count can be taken back.
             let has_fallen = |earlier| {
                 job.counters.iter().any(|it| self.amount(it, &row, 0) < self.amount(it, earlier, 0))
             };
-            if row.as_counted().is_some() && (!steps.is_empty() || earlier.iter().any(has_fallen)) {
+            if row.as_counted().is_some()
+                && (self.has_means() || !steps.is_empty() || earlier.iter().any(has_fallen))
+            {
                 continue;
             }
             let earlier: Vec<_> =
@@ -95,7 +107,7 @@ impl Question {
                 let counted: Vec<_> = counted.map(|(_, it)| it).collect();
                 let place = touched.iter().position(|it| it.cell.cohort == cohort).unwrap_or_else(|| {
                     let cell = Cell { cohort, counts: vec![0; job.counters.len()] };
-                    touched.push(Touched { cell, rows: 0, counted_rows: 0, level });
+                    touched.push(Touched { cell, rows: 0, counted_rows: 0, level, large: vec![0; large].into() });
                     touched.len() - 1
                 });
                 let (to, mut left) = (&mut touched[place], row.times());
@@ -136,17 +148,19 @@ impl Question {
     /// Adds what `row` has more of than it had whenever it was `counted`.
     fn add<R: Row>(&self, job: &CheckedJob, row: &R, counted: &[&R], times: u32, to: &mut Touched) {
         let mut is_counted = job.counters.is_empty() && counted.is_empty();
-        for (count, counter) in to.cell.counts.iter_mut().zip(&job.counters) {
+        for (at, (count, counter)) in to.cell.counts.iter_mut().zip(&job.counters).enumerate() {
             let most = match &self.sample {
-                None => counter.cap,
+                None => counter.cap.into(),
                 Some(sample) if sample.is_cut(counter) => 0,
                 // The draw must see that a count is over its cap.
-                Some(_) => u32::MAX,
+                Some(_) => i64::MAX,
             };
-            let amount_of = |row| self.amount(counter, row, to.rows).min(most.into()) as u32;
+            let amount_of = |row| self.amount(counter, row, to.rows).min(most) as u64;
             let amount =
                 amount_of(row).saturating_sub(counted.iter().copied().map(amount_of).max().unwrap_or(0));
-            *count = count.saturating_add(amount.saturating_mul(times));
+            let more = amount.saturating_mul(times.into());
+            *count = count.saturating_add(more.try_into().unwrap_or(u32::MAX));
+            to.large.get_mut(at).into_iter().for_each(|sum| *sum = sum.saturating_add(more));
             is_counted |= amount > 0;
         }
         to.rows = to.rows.saturating_add(times * u32::from(counted.is_empty()));
@@ -165,19 +179,20 @@ impl Question {
             Some(expr) => expr.value(row, 0),
             None => row.get(&dimension.column).map(std::borrow::Cow::Borrowed),
         };
+        let place = |dimension: &Dimension| {
+            let values = dimension.domain.size().saturating_sub(self.rollup.into());
+            let listed = value(dimension).and_then(|it| position(&dimension.domain, &it, lists));
+            listed.filter(|it| *it < values).or_else(|| self.other_in(dimension))
+        };
         if job.is_opaque() {
             let Value::Name(name) = &*value(&job.dimensions[0])? else { return None };
-            return Some(vec![domain_name::pack(name)]);
+            return Some(vec![self.pack(name, place)]);
         }
         let mut positions = Zeroizing::new(Vec::with_capacity(job.dimensions.len()));
         // How many dimensions, from the first, the row has a place in.
         let mut placed = job.dimensions.len();
         for (at, dimension) in job.dimensions.iter().enumerate() {
-            let values = dimension.domain.size() - u64::from(self.rollup);
-            let place = value(dimension)
-                .and_then(|it| position(&dimension.domain, &it, lists))
-                .filter(|it| *it < values)
-                .or_else(|| self.other_in(dimension));
+            let place = place(dimension);
             if place.is_none() {
                 placed = placed.min(at);
             }

@@ -12,6 +12,10 @@ use zeroize::Zeroizing;
 /// The longest domain that fits in a key. Longer ones are abbreviated.
 pub const MAX_LENGTH: usize = 4 * DIGITS_PER_WORD;
 
+/// How many numbers fit in a key beside a domain. They take its last two digits.
+pub const NUMBERS: u64 = BASE.pow(NUMBER_DIGITS as u32);
+const NUMBER_DIGITS: usize = 2;
+
 /// A key is a number in base 39, whose digit 0 ends the name. These are the digits from 1 up, in the order of ASCII.
 const ALPHABET: &[u8] = b"-.0123456789abcdefghijklmnopqrstuvwxyz";
 const BASE: u64 = ALPHABET.len() as u64 + 1;
@@ -19,10 +23,9 @@ const DIGITS_PER_WORD: usize = 12;
 
 /// What stands for the middle of an abbreviated domain, and comes before its hash. No real domain has it.
 const GAP: &str = "..";
-/// How many characters of an abbreviation are the domain's first, and how many are its last, and how many its hash.
-const HEAD: usize = 24;
+/// How many characters of an abbreviation are the domain's last, and how many its hash. Its first take the rest.
 const TAIL: usize = 10;
-const HASH_DIGITS: usize = MAX_LENGTH - HEAD - TAIL - 2 * GAP.len();
+const HASH_DIGITS: usize = 10;
 
 /// Over four bytes for each of the 253 characters that a name can have. It bounds the time that a link takes.
 const MAX_HOST_BYTES: usize = 4096;
@@ -40,7 +43,7 @@ const WRAPPING_SCHEMES: [&str; 2] = ["blob", "view-source"];
 /// One that does not fit in a key is abbreviated, as in `secure-account-verificat..in.example..c9c90666e9`. That has its
 /// start, its end and the start of its SHA-256, so different domains stay different.
 pub fn registrable(link: &str) -> Option<String> {
-    in_full(link).map(|domain| if is_whole(&domain) { domain.to_string() } else { abbreviate(&domain) })
+    in_full(link).map(|domain| if is_whole(&domain) { domain.to_string() } else { abbreviate(&domain, MAX_LENGTH) })
 }
 
 /// As [`registrable`], but never abbreviated.
@@ -89,21 +92,50 @@ fn after_scheme(mut link: &str) -> &str {
     }
 }
 
-fn abbreviate(domain: &str) -> String {
+fn abbreviate(domain: &str, length: usize) -> String {
     let in_alphabet = |byte: u8| if ALPHABET.contains(&byte) { char::from(byte) } else { '-' };
-    let mut text: String = domain.bytes().map(in_alphabet).collect();
-    if text.len() > HEAD + GAP.len() + TAIL {
-        text.replace_range(HEAD..text.len() - TAIL, GAP);
+    let text: String = domain.bytes().map(in_alphabet).collect();
+    without_middle(text + GAP + &Hash::of(domain.as_bytes()).to_string()[..HASH_DIGITS], length)
+}
+
+/// An `abbreviation` of at most this `length`. To shorten one again gives what its domain would have.
+fn without_middle(mut abbreviation: String, length: usize) -> String {
+    let end = TAIL + GAP.len() + HASH_DIGITS;
+    if abbreviation.len() > length {
+        abbreviation.replace_range(length - end - GAP.len()..abbreviation.len() - end, GAP);
     }
-    text + GAP + &Hash::of(domain.as_bytes()).to_string()[..HASH_DIGITS]
+    abbreviation
 }
 
 /// The key of the [`registrable`] domain of `link`, which may be what that has given already. Nothing else of a link can get into a key.
 pub fn pack(link: &str) -> Option<CohortKey> {
-    let domain = Zeroizing::new(if is_abbreviation(link) { link.into() } else { registrable(link)? });
+    pack_within(link, MAX_LENGTH)
+}
+
+/// As [`pack`], with a `number` below [`NUMBERS`] at the end. A domain that leaves no room for that is abbreviated.
+pub fn pack_numbered(link: &str, number: u64) -> Option<CohortKey> {
+    let mut key = pack_within(link, MAX_LENGTH - NUMBER_DIGITS).filter(|_| number < NUMBERS)?;
+    key.0[3] += number;
+    Some(key)
+}
+
+fn pack_within(link: &str, length: usize) -> Option<CohortKey> {
+    let kept = Zeroizing::new(if is_abbreviation(link) { link.into() } else { registrable(link)? });
+    let domain = match kept.len() > length {
+        false => kept,
+        true if is_whole(&kept) => abbreviate(&kept, length).into(),
+        true => without_middle(kept.to_string(), length).into(),
+    };
     let mut digits = domain.bytes().map(|byte| 1 + ALPHABET.partition_point(|known| *known < byte) as u64);
     let word = |_| (0..DIGITS_PER_WORD).fold(0, |word, _| word * BASE + digits.next().unwrap_or(0));
     Some(CohortKey([(); 4].map(word)))
+}
+
+/// The domain and the number from which [`pack_numbered`] made `key`, if it can have.
+pub fn unpack_numbered(mut key: CohortKey) -> Option<(String, u64)> {
+    let number = key.0[3] % NUMBERS;
+    key.0[3] -= number;
+    Some((unpack(key)?, number))
 }
 
 /// The domain that `key` spells. `None` if no honest phone could have made the key.
@@ -224,6 +256,24 @@ mod tests {
             assert_eq!((pack(kept), unpack(pack(domain).unwrap()).as_ref()), (pack(domain), Some(kept)));
         }
         assert_eq!(registrable("zoe.secret..0123456789"), None, "a link must not pass for an abbreviation");
+    }
+
+    #[test]
+    fn a_number_beside_a_domain_takes_two_of_its_characters() {
+        let of_length = |length: usize| format!("{}.example", &"0123456789".repeat(9)[..length - 8]);
+        let spelt = |link: &str| {
+            let (domain, number) = unpack_numbered(pack_numbered(link, NUMBERS - 1).unwrap()).unwrap();
+            assert_eq!(number, NUMBERS - 1);
+            domain
+        };
+        assert_eq!(spelt(&of_length(46)), of_length(46));
+        for domain in [47, 48, 49, 70].map(of_length).into_iter().chain([format!("_{}", of_length(35))]) {
+            // A row holds what `registrable` gave, and must have the same key as its link.
+            let (short, kept) = (spelt(&domain), registrable(&domain).unwrap());
+            assert_eq!((short.len(), &short[1..22], spelt(&kept)), (46, &domain[1..22], short.clone()));
+            assert!(short.ends_with(&format!(".example..{}", &Hash::of(domain.as_bytes()).to_string()[..10])));
+        }
+        assert_eq!(pack_numbered("a.com", NUMBERS), None);
     }
 
     #[test]

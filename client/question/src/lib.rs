@@ -15,6 +15,7 @@
 //! ```
 
 mod attachments;
+mod beside;
 mod count;
 pub mod domain_name;
 mod expr;
@@ -30,15 +31,16 @@ use std::{
     str::FromStr,
 };
 
-use protocol::{Dimension, Job};
+use protocol::{Counter, Dimension, Job};
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
     attachments::attachments,
+    beside::MAX_BESIDE,
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
     hints::OPENS_ITS_OWN_TESTS,
-    notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
+    notes::{Classes, Formula, MAX_ORDER, Measure, Notes, Order, Pair},
     sample::Sample,
     sentence::sentence,
     term::{Operation, Term},
@@ -78,6 +80,9 @@ pub struct Question {
     /// Whether a row waits until its UTC day has ended. The column `event_date` then says how many days ago that day was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole_days: bool,
+    /// In a job that groups by a domain, the small dimensions that it also groups by.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub beside: Vec<Dimension>,
     /// As [`Notes::others`], in a question that is [for counting](Self::for_counting). Earlier phones would skip a job that had
     /// this in its question.
     #[serde(skip)]
@@ -95,6 +100,7 @@ impl Question {
             needs: BTreeMap::new(),
             sample: None,
             whole_days: false,
+            beside: Vec::new(),
             others: Vec::new(),
         }
     }
@@ -115,19 +121,53 @@ impl Question {
         serde_json::to_string(self).expect("a question always encodes")
     }
 
+    /// The first edition of the language that has all its members. An SDK of an earlier one skips it. Version 0.1 has the first.
+    pub fn edition(&self) -> u32 {
+        match () {
+            () if self.has_means() || self.has_units() || !self.beside.is_empty() => 3,
+            () if self.sample.is_some() || self.whole_days => 2,
+            () => 1,
+        }
+    }
+
+    /// Whether what it says of the counters and the dimensions of `job` is true of them. Phones skip the job otherwise.
+    pub fn fits(&self, job: &Job) -> bool {
+        self.sample.as_ref().is_none_or(|it| it.fits(job)) && self.has_room_beside(job)
+    }
+
+    /// Whether it has [mean](Sample::mean) counters.
+    pub fn has_means(&self) -> bool {
+        self.sample.as_ref().is_some_and(|it| !it.mean.is_empty())
+    }
+
+    /// Whether some counter has a [unit](Sample::unit).
+    pub fn has_units(&self) -> bool {
+        self.sample.as_ref().is_some_and(|it| !it.unit.is_empty())
+    }
+
+    /// How much a 1 in `counter` stands for.
+    pub fn unit_of(&self, counter: &Counter) -> u64 {
+        self.sample.as_ref().map_or(1, |it| it.unit_of(counter))
+    }
+
     /// The columns of the table that `job` reads.
     pub fn columns<'a>(&'a self, job: &'a Job) -> BTreeSet<&'a str> {
-        let plain = job.dimensions.iter().map(|it| it.column.as_str());
+        let plain = self.dimensions(job).map(|it| it.column.as_str());
         let mut columns: BTreeSet<_> = plain.filter(|name| !self.select.contains_key(*name)).collect();
         columns.extend(self.filter.iter().chain(self.select.values()).flat_map(Expr::columns));
         columns
     }
 
-    /// The number of the dimension of `job` that holds `column` as it is.
+    /// The place among the [dimensions](Self::dimensions) of the one that holds `column` as it is.
     pub fn dimension_of(&self, job: &Job, column: &str) -> Option<usize> {
         let is_it =
             |name: &String| self.select.get(name).map_or(name == column, |it| *it == Expr::column(column));
-        job.dimensions.iter().position(|it| is_it(&it.column))
+        self.dimensions(job).position(|it| is_it(&it.column))
+    }
+
+    /// That dimension.
+    pub fn dimension_with<'a>(&'a self, job: &'a Job, column: &str) -> Option<&'a Dimension> {
+        self.dimensions(job).nth(self.dimension_of(job, column)?)
     }
 
     /// The position of [`OTHER`] in `dimension`, if it has one.

@@ -12,13 +12,16 @@ pub fn sentence(job: &Job) -> String {
     let meaning = |name: &String| question.select.get(name).map(ToString::to_string);
     let mut words = format!("It counts {}", question.from.replace('_', "-"));
     words.extend(question.filter.iter().map(|test| format!(" where {test}")));
-    let columns = job.dimensions.iter().map(|it| meaning(&it.column).unwrap_or_else(|| it.column.clone()));
+    let columns = question.dimensions(job).map(|it| meaning(&it.column).unwrap_or_else(|| it.column.clone()));
     words.extend(
         columns.enumerate().map(|(at, it)| format!("{} by {it}", if at == 0 { "," } else { " and" })),
     );
     let sums = Vec::from_iter(job.counters.iter().filter_map(|it| meaning(&it.name)));
     if !sums.is_empty() {
         words += &format!(", and adds up: {}", sums.join("; "));
+    }
+    if question.has_means() {
+        words += ". It also sends the mean of a phone's rows, or only that";
     }
     words + "."
 }

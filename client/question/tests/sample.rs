@@ -19,7 +19,7 @@ impl question::Row for &Row {
 }
 
 fn job(wide_cap: u32, rollup: bool) -> (CheckedJob, Question) {
-    let sample = Sample { narrow: vec!["narrow".into()], cut: Some("cut".into()) };
+    let sample = Sample { narrow: vec!["narrow".into()], cut: Some("cut".into()), ..Sample::default() };
     let question = Question { rollup, sample: Some(sample), ..Question::of("t") }
         .selecting("narrow", Expr::column("size"))
         .selecting("wide", Expr::column("size"));
@@ -106,12 +106,43 @@ fn a_sample_fits_only_if_each_name_is_a_counter_with_one_role() {
     let (job, _) = job(6, false);
     let fits = |text: &str| serde_json::from_str::<Sample>(text).unwrap().fits(&job);
     assert!(fits("{}") && fits(r#"{"narrow":["narrow","wide"],"cut":"cut"}"#));
+    assert!(serde_json::from_str::<Sample>(r#"{"unit":{"wide":0}}"#).is_err());
     for text in [
         r#"{"narrow":["cut"],"cut":"cut"}"#,
         r#"{"narrow":["narrow","narrow"]}"#,
         r#"{"narrow":["uploads"]}"#,
         r#"{"cut":"other"}"#,
+        r#"{"mean":["narrow"],"narrow":["narrow"]}"#,
+        r#"{"mean":["cut"],"cut":"cut"}"#,
+        r#"{"unit":{"cut":2},"cut":"cut"}"#,
+        r#"{"unit":{"other":2}}"#,
     ] {
         assert!(!fits(text), "{text}");
     }
+}
+
+/// A job of `sample`, whose counters `narrow` and `wide` have this `cap`.
+fn with_sample(sample: &str, cap: u32) -> (CheckedJob, Question) {
+    let (job, question) = job(cap, false);
+    let mut job = Job::clone(&job);
+    job.counters[0].cap = cap;
+    (job.check_for(true).unwrap(), Question { sample: Some(serde_json::from_str(sample).unwrap()), ..question })
+}
+
+#[test]
+fn in_a_mean_counter_a_phones_rows_share_a_weight_of_one() {
+    let job = with_sample(r#"{"mean":["narrow"],"cut":"cut"}"#, 20);
+    let found = means(&job, &[[0, 1], [1, 2], [0, 3], [0, 3], [2, 5]]);
+    assert_eq!(found, [(0, [1.4, 7.0, 0.0]), (1, [0.4, 2.0, 0.0]), (2, [1.0, 4.0, 0.2])].into());
+    assert_eq!(means(&with_sample(r#"{"mean":["narrow","wide"],"cut":"cut"}"#, 2), &[[0, 9]])[&0], [2.0, 2.0, 0.0]);
+}
+
+#[test]
+fn a_count_in_units_is_right_on_average_beyond_32_bits() {
+    const UNIT: i64 = 7_000_000_000;
+    let job = with_sample(r#"{"mean":["narrow"],"cut":"cut","unit":{"narrow":7000000000,"wide":7000000000}}"#, 20);
+    let found = means(&job, &[[0, UNIT], [1, UNIT / 7], [0, 3 * UNIT / 2]]);
+    assert_eq!(found, [(0, [2.5 / 3.0, 2.5, 0.0]), (1, [1.0 / 21.0, 1.0 / 7.0, 0.0])].into());
+    // Aggregators pass over a cell of zeros, so the meter is not asked to pay for one.
+    assert!(job.1.cells(&job.0, [&Row([0, 1].map(Value::Integer))].into_iter(), &(), || 0).is_empty());
 }

@@ -1,9 +1,9 @@
-//! From aggregate functions to counters.
+//! From aggregate functions to what they count.
 //!
 //! Aggregators only add up counters. `COUNT`, `COUNTIF` and `SUM` are each one. A rate, an average or a percentile is a
 //! *measure*: a few counters, and a formula that a front applies to their noisy totals.
 
-use question::{CHECK_INS, Expr, Formula, Measure, Term};
+use question::{CHECK_INS, Expr};
 use sqlparser::{
     ast::{Expr as Sql, Function, FunctionArg, FunctionArgExpr, Spanned},
     tokenizer::Span,
@@ -12,7 +12,7 @@ use sqlparser::{
 use crate::{
     Values,
     error::{Result, SqlError, suggest},
-    expression::{Table, Typed, between, is_named},
+    expression::{Table, Typed, is_named},
     nulls::may_be_null,
     options,
     parse::{call, decimal, number, unsupported},
@@ -53,7 +53,10 @@ const AGGREGATES: [&str; 22] = [
 /// How many of a phone's rows count in one cohort each day, unless the job says otherwise.
 const DEFAULT_ROWS: u32 = 3;
 pub(crate) const MAX_CAP: u32 = u16::MAX as u32;
-pub(crate) const MAX_COUNTERS: usize = 16;
+/// The same for a counter with a unit. Its noise and its totals then still fit in 64 bits.
+const MAX_IN_UNITS: u64 = 1 << 42;
+const LEAVE_BOUNDS_OUT: &str =
+    "leave out the job's bounds, noise and max_groups_contributed; phones then send such sums in larger units";
 
 /// One counter.
 #[derive(Clone, PartialEq)]
@@ -61,7 +64,7 @@ pub(crate) struct Count {
     /// What a row adds.
     pub adds: Expr,
     /// The most that one upload adds to one cohort.
-    pub cap: u32,
+    pub cap: u64,
     /// The standard deviation of its noise, if that is given.
     pub noise: Option<f64>,
     /// The most that `adds` can be.
@@ -88,26 +91,13 @@ pub(crate) enum Aggregate {
 /// The values of `of` in a cohort's first `rows` rows, from `low` to `high`.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Histogram {
-    of: Expr,
+    pub of: Expr,
     /// The least and the most that `of` can be.
-    ends: (i64, i64),
-    low: i64,
-    high: i64,
-    rows: Option<u32>,
-    noise: Option<f64>,
-}
-
-/// A job's counters, by name, and the measures that are made of them.
-#[derive(Default)]
-pub(crate) struct Counters {
-    pub counts: Vec<(String, Count)>,
-    /// How many of `counts`, from the first, were selected. The rest are parts of measures.
-    pub selected: usize,
-    pub measures: Vec<Measure>,
-    /// The names of those that were not selected.
-    pub hidden: Vec<String>,
-    /// What each aggregate has become.
-    pub terms: Vec<Term>,
+    pub ends: (i64, i64),
+    pub low: i64,
+    pub high: i64,
+    pub rows: Option<u32>,
+    pub noise: Option<f64>,
 }
 
 /// A call's arguments.
@@ -195,7 +185,7 @@ impl Table<'_> {
         };
         let sides = [(above, high, most, 1), (below, low.saturating_neg(), least.saturating_neg(), -1)];
         let side = |(adds, cap, most_per_row, weight)| {
-            let count = Count { adds, cap: arguments.cap(cap)?, noise: arguments.noise()?, most_per_row };
+            let count = Count { adds, cap: self.cap(&arguments, cap)?, noise: arguments.noise()?, most_per_row };
             Ok((Aggregate::Count(count), weight))
         };
         sides.into_iter().filter(|(_, _, most, _)| *most > 0).map(side).collect::<Result<_>>().map(Some)
@@ -244,13 +234,17 @@ impl Table<'_> {
             // An upload is one row of check_ins, so a larger bound would only add noise.
             Some((0, cap @ 1.., _)) if self.name == CHECK_INS => cap.min(most_per_row),
             Some((0, cap @ 1.., _)) if cap <= MAX_CAP.into() => cap,
+            Some((0, 1.., at)) => {
+                let message = format!("a bound cannot be over {MAX_CAP}");
+                return Err(SqlError::new(at, message, LEAVE_BOUNDS_OUT));
+            }
             Some((.., at)) => {
                 let hint = format!("write {PER_GROUP} => (0, N), with N from 1 to {MAX_CAP}");
                 return Err(SqlError::new(at, "these bounds cannot be used", hint));
             }
             None => most_per_row.saturating_mul(rows),
         };
-        Ok(Count { adds, cap: arguments.cap(cap)?, noise: arguments.noise()?, most_per_row })
+        Ok(Count { adds, cap: self.cap(&arguments, cap)?, noise: arguments.noise()?, most_per_row })
     }
 
     /// Of two aggregates that are each [one count](Self::is_one_count).
@@ -261,13 +255,16 @@ impl Table<'_> {
         };
         let (top, bottom) = (side(numerator)?, side(denominator)?);
         // Both sides must count the same rows, and those in full, or the bounds would cut one more than the other.
-        let whole_rows = |count: &Count, sql: &Sql| match i64::from(count.cap) / count.most_per_row {
+        let whole_rows = |count: &Count, sql: &Sql| match count.cap / count.most_per_row as u64 {
             0 => {
                 let message = format!(
                     "one row can add {} to this sum, and its bounds would cut that",
                     count.most_per_row
                 );
-                let hint = format!("raise them, or use AVG with {PER_ROW}");
+                let hint = match count.most_per_row > MAX_CAP.into() {
+                    true => LEAVE_BOUNDS_OUT.into(),
+                    false => format!("raise them to that, or use AVG with {PER_ROW}"),
+                };
                 Err(SqlError::new(sql.span(), message, hint))
             }
             rows => Ok(rows as u32),
@@ -277,10 +274,10 @@ impl Table<'_> {
             let most = count.most_per_row;
             // A count of every row is cut to the first ones by its cap alone.
             let adds = if count.is_plain() { count.adds } else { first(self.limit(rows), count.adds) };
-            Count { adds, cap: rows * most as u32, ..count }
+            Count { adds, cap: u64::from(rows) * most as u64, ..count }
         };
         let (numerator, denominator) = (in_those_rows(top), in_those_rows(bottom));
-        let most_per_row = denominator.is_plain().then_some(numerator.most_per_row as u32);
+        let most_per_row = numerator.most_per_row.try_into().ok().filter(|_| denominator.is_plain());
         Ok(Aggregate::Ratio { numerator, denominator, offset: 0, most_per_row })
     }
 
@@ -291,7 +288,7 @@ impl Table<'_> {
         }
         let (value, least, most) = self.number(arguments.values::<1>("AVG(number)")?[0])?;
         let ((low, high), rows) = (arguments.range(least, most)?, self.rows(&arguments)?);
-        let most_per_row = arguments.cap(high - low)?;
+        let most_per_row = high - low;
         // Any column may become optional while the job runs.
         let is_known = value.expr.clone().between(None, None);
         let known =
@@ -301,17 +298,12 @@ impl Table<'_> {
         } else {
             Expr::Clamp(value.expr.into(), low, high)
         };
-        let cap = arguments.cap(i64::from(most_per_row) * i64::from(rows))?;
+        let cap = self.cap(&arguments, most_per_row.saturating_mul(rows.into()))?;
         Ok(Aggregate::Ratio {
-            numerator: Count {
-                adds: first(self.limit(rows), adds),
-                cap,
-                noise: None,
-                most_per_row: most_per_row.into(),
-            },
-            denominator: Count { adds: known, cap: rows, noise: None, most_per_row: 1 },
+            numerator: Count { adds: first(self.limit(rows), adds), cap, noise: None, most_per_row },
+            denominator: Count { adds: known, cap: rows.into(), noise: None, most_per_row: 1 },
             offset: low,
-            most_per_row: Some(most_per_row),
+            most_per_row: most_per_row.try_into().ok(),
         })
     }
 
@@ -368,6 +360,18 @@ impl Table<'_> {
             })
     }
 
+    /// `cap`, if a counter can hold it.
+    fn cap(self, arguments: &Arguments<'_>, cap: i64) -> Result<u64> {
+        let (most, hint) = match self.has_units {
+            true => (MAX_IN_UNITS, "keep the values below 1000000000000 with LEAST and GREATEST"),
+            false => (MAX_CAP.into(), LEAVE_BOUNDS_OUT),
+        };
+        u64::try_from(cap).ok().filter(|cap| *cap <= most).ok_or_else(|| {
+            let name = &arguments.function.name;
+            SqlError::new(name.span(), format!("one phone could add {cap} to {name}, and the most is {most}"), hint)
+        })
+    }
+
     fn rows_by_default(self) -> u32 {
         if self.name == CHECK_INS { 1 } else { DEFAULT_ROWS }
     }
@@ -378,7 +382,7 @@ impl Table<'_> {
     }
 }
 
-fn first(rows: Option<u32>, expr: Expr) -> Expr {
+pub(crate) fn first(rows: Option<u32>, expr: Expr) -> Expr {
     rows.into_iter().fold(expr, |expr, rows| Expr::First(rows, expr.into()))
 }
 
@@ -451,18 +455,6 @@ impl<'a> Arguments<'a> {
         self.get(&[NOISE]).map(|(sql, _)| options::noise(sql)).transpose()
     }
 
-    fn cap(&self, cap: i64) -> Result<u32> {
-        u32::try_from(cap).ok().filter(|cap| *cap <= MAX_CAP).ok_or_else(|| {
-            let message =
-                format!("one phone could add {cap} to {}, and the most is {MAX_CAP}", self.function.name);
-            SqlError::new(
-                self.function.name.span(),
-                message,
-                format!("narrow it with {PER_GROUP} => (LOW, HIGH)"),
-            )
-        })
-    }
-
     fn misuse(&self, usage: &str) -> SqlError {
         SqlError::new(
             self.function.name.span(),
@@ -490,143 +482,10 @@ impl Count {
     pub fn is_plain(&self) -> bool {
         self.adds == Expr::ONE
     }
-}
 
-impl Counters {
-    /// The counters for these aggregates. Measures share counters with each other and with what is selected,
-    /// since each further counter takes a part of the budget. `taken` are the names that a part cannot have.
-    pub fn of(aggregates: &[Wanted], taken: &[String]) -> Result<Self> {
-        let mut counters = Self { terms: vec![Term::Null; aggregates.len()], ..Self::default() };
-        let mut others = Vec::new();
-        for (at, wanted) in aggregates.iter().enumerate() {
-            match &wanted.aggregate {
-                Aggregate::Count(count) if wanted.is_selected => {
-                    counters.counts.push((wanted.name.clone(), count.clone()));
-                    counters.terms[at] = Term::Count(counters.counts.len());
-                    counters.check_room(wanted)?;
-                }
-                _ => others.push((at, wanted)),
-            }
-        }
-        counters.selected = counters.counts.len();
-        others.sort_by_key(|(_, it)| !it.is_selected);
-        let mut histograms = Vec::new();
-        for (_, Wanted { name, aggregate, .. }) in &others {
-            match aggregate {
-                Aggregate::Count(count) => _ = counters.column(count, name.clone(), taken),
-                Aggregate::Ratio { numerator, denominator, .. } => {
-                    counters.column(numerator, format!("{name}_numerator"), taken);
-                    counters.column(denominator, format!("{name}_denominator"), taken);
-                }
-                Aggregate::Percentile { histogram, .. } => {
-                    histograms.extend((!histograms.contains(&histogram)).then_some(histogram))
-                }
-            }
-        }
-        // Histograms share whatever counters are left.
-        let room = MAX_COUNTERS.saturating_sub(counters.counts.len()) / histograms.len().max(1);
-        for (at, wanted) in others {
-            counters.terms[at] = counters.add(wanted, room.max(2), taken);
-            counters.check_room(wanted)?;
-        }
-        Ok(counters)
-    }
-
-    fn check_room(&self, latest: &Wanted) -> Result<()> {
-        let hint =
-            "a rate takes two, and a percentile at least two; group by a column instead, or split the job";
-        match self.counts.len() {
-            ..=MAX_COUNTERS => Ok(()),
-            _ => Err(SqlError::new(latest.at, "a job may have at most 16 counts", hint)),
-        }
-    }
-
-    /// The name of a selected count, if some part of a measure counts rows that no selected count does. A phone keeps the
-    /// cohorts with most rows that add to any counter, so that part would change which cohorts the count is kept for.
-    pub fn outvoted(&self) -> Option<&str> {
-        let (selected, parts) = self.counts.split_at(self.selected);
-        let adds_no_rows = |(_, part): &(String, Count)| {
-            let adds = if let Expr::First(_, inner) = &part.adds { inner } else { &part.adds };
-            selected.iter().any(|(_, count)| count.is_plain() || count.adds == *adds)
-        };
-        selected.first().filter(|_| !parts.iter().all(adds_no_rows)).map(|(name, _)| name.as_str())
-    }
-
-    fn add(
-        &mut self,
-        Wanted { name, aggregate, is_selected, .. }: &Wanted,
-        buckets: usize,
-        taken: &[String],
-    ) -> Term {
-        let formula = match *aggregate {
-            Aggregate::Count(ref count) => return Term::Count(self.column(count, String::new(), taken)),
-            Aggregate::Ratio { ref numerator, ref denominator, offset, most_per_row } => Formula::Ratio {
-                numerator: self.column(numerator, String::new(), taken),
-                denominator: self.column(denominator, String::new(), taken),
-                offset,
-                most_per_row,
-            },
-            Aggregate::Percentile { quantile, ref histogram } => {
-                let edges = histogram.edges(buckets);
-                let bucket = |ends: &[i64]| {
-                    self.column(
-                        &histogram.bucket(ends[0], ends[1] - 1),
-                        format!("{name}_from_{}", ends[0]),
-                        taken,
-                    )
-                };
-                Formula::Percentile { quantile, buckets: edges.windows(2).map(bucket).collect(), edges }
-            }
-        };
-        if let Some(same) = self.measures.iter().find(|it| !is_selected && it.formula == formula) {
-            return Term::Measure(same.name.clone());
-        }
-        let name = if *is_selected { name.clone() } else { self.unused(name.clone(), taken) };
-        self.hidden.extend((!is_selected).then(|| name.clone()));
-        self.measures.push(Measure { name: name.clone(), formula });
-        Term::Measure(name)
-    }
-
-    fn unused(&self, name: String, taken: &[String]) -> String {
-        unused(name, taken.iter().chain(self.counts.iter().map(|(known, _)| known)).chain(&self.hidden))
-    }
-
-    /// The column of a release that holds `count`. If there is none yet, one is added under `name`.
-    fn column(&mut self, count: &Count, name: String, taken: &[String]) -> usize {
-        // A selected count looks at all of a phone's rows, so it cannot serve a quotient, which looks at the first ones.
-        let serves = |known: &Count| {
-            known.cap == count.cap
-                && known.adds == count.adds
-                && known.noise.zip(count.noise).is_none_or(|(one, other)| one == other)
-        };
-        let place = self.counts.iter().position(|(_, known)| serves(known)).unwrap_or_else(|| {
-            let name = self.unused(name, taken);
-            self.counts.push((name, count.clone()));
-            self.counts.len() - 1
-        });
-        let known = &mut self.counts[place].1;
-        known.noise = known.noise.or(count.noise);
-        1 + place
+    /// Of the first row for which `adds` holds.
+    pub fn once(adds: Expr) -> Self {
+        Self { adds, cap: 1, noise: None, most_per_row: 1 }
     }
 }
 
-impl Histogram {
-    /// Of at most this many buckets, as nearly equal in width as integers allow.
-    fn edges(&self, buckets: usize) -> Vec<i64> {
-        let values = i128::from(self.high - self.low) + 1;
-        let buckets = values.min(buckets as i128);
-        (0..=buckets).map(|at| self.low + (at * values / buckets) as i64).collect()
-    }
-
-    /// The first and the last bucket also take the values beyond the bounds.
-    fn bucket(&self, from: i64, to: i64) -> Count {
-        let test =
-            between(&self.of, self.ends, (from > self.low).then_some(from), (to < self.high).then_some(to));
-        Count {
-            adds: first(self.rows, test),
-            cap: self.rows.unwrap_or(1),
-            noise: self.noise,
-            most_per_row: 1,
-        }
-    }
-}

@@ -21,6 +21,17 @@ fn ends_unless_null(expr: &Expr, notes: &Notes) -> Option<(i64, i64)> {
         Expr::Value(Value::Integer(value)) => (*value, *value),
         Expr::Clamp(inner, low, _) => (0, ends_unless_null(inner, notes)?.1.saturating_sub(*low)),
         Expr::First(_, inner) => ends_unless_null(inner, notes)?,
+        // As `LEAST` and `GREATEST` are written.
+        Expr::Case(cases)
+            if let [
+                (Expr::Between(_, None, Some(least)), Expr::Value(Value::Integer(low))),
+                (Expr::Between(tested, Some(most), None), Expr::Value(Value::Integer(high))),
+                (_, otherwise),
+            ] = &cases[..]
+                && (least, most, &**tested) == (low, high, otherwise) =>
+        {
+            (*least, *most)
+        }
         Expr::Case(cases) => {
             Set::of(reached(cases, notes).filter_map(|it| ends_unless_null(it, notes))).ends()?
         }
@@ -72,7 +83,8 @@ pub(crate) fn counts_every_row(job: &Job, question: &Question, notes: &Notes) ->
     let is_positive = |adds: &Expr| ends(adds, notes).0 > 0 && !may_be_null(adds, &|_| true);
     let mut counters =
         job.counters.iter().filter(|it| question.sample.as_ref().is_none_or(|of| !of.is_cut(it)));
-    job.counters.is_empty() || counters.any(|it| question.select.get(&it.name).is_none_or(is_positive))
+    job.counters.is_empty()
+        || counters.any(|it| question.unit_of(it) == 1 && question.select.get(&it.name).is_none_or(is_positive))
 }
 
 /// The results of `cases`, less those for a column's further values once all that it had have been listed. That is how a

@@ -34,7 +34,7 @@ pub enum Caveat {
     Partial,
     /// Nothing measured how many check-ins of some of its hours answered. They go by another day's share, if there is one.
     Unmeasured,
-    /// Phones with version 0.1 of the SDK skip the job, and nothing measures how many do.
+    /// Phones with an earlier SDK skip the job, and nothing measures how many do.
     OlderSdks,
     /// The job reads a column of domains, so phones that do not name domains skip it, and nothing measures how many do.
     DomainsOff,
@@ -135,10 +135,11 @@ impl Caveat {
         let is_cut = |(column, counter): (usize, &Counter)| match is_of_events {
             true => {
                 notes.pairs.iter().all(|pair| pair.wide != column)
-                    && question.sample.as_ref().is_none_or(|sample| !sample.is_cut(counter))
+                    && question.sample.as_ref().is_none_or(|it| !it.is_cut(counter) && !it.is_mean(counter))
             }
             false => {
-                question.select.get(&counter.name).is_some_and(|it| ends(it, &notes).1 > counter.cap.into())
+                let most = u64::from(counter.cap).saturating_mul(question.unit_of(counter));
+                question.select.get(&counter.name).is_some_and(|it| ends(it, &notes).1.max(0) as u64 > most)
             }
         };
         [uploads].into_iter().chain((1..).zip(&job.counters).map(is_cut)).collect()
@@ -210,9 +211,8 @@ impl Caveat {
             let (least, most) = column.values.ends();
             (least < from || to < most).then(|| Self::Outgrown { column: column.name.clone(), from, to })
         });
-        let unlisted = job
-            .dimensions
-            .iter()
+        let unlisted = question
+            .dimensions(job)
             .filter(|it| lacks_values(it, &question, &notes, schema.columns(&question.from)));
         outgrown
             .take(MAX_OUTGROWN)
@@ -236,7 +236,7 @@ impl Caveat {
             Self::Unmeasured => "Unmeasured: nothing measured how many check-ins of some of these hours answered, as in a \
                                  quiet hour. They go by the share of their day or of the one before, if there is one."
                 .into(),
-            Self::OlderSdks => "Older SDKs: phones with version 0.1 skip this job, and nothing measures how many do. So its \
+            Self::OlderSdks => "Older SDKs: phones with too old an SDK skip this job, and nothing measures how many do. So its \
                                 counts are lower bounds."
                 .into(),
             Self::DomainsOff => "Domains off: this job reads a column of domains, so phones that do not name domains skip \

@@ -72,7 +72,7 @@ impl Chances {
         for test in tests {
             join(&mut factors, test.columns()).tests.push(test);
         }
-        for dimension in &job.dimensions {
+        for dimension in question.dimensions(job) {
             match expr(&dimension.column) {
                 Some(Expr::Column(column)) => plain.insert(column.as_str()),
                 None => plain.insert(dimension.column.as_str()),

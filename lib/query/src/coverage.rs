@@ -126,8 +126,21 @@ pub fn is_measuring(job: &Job) -> bool {
     is_measured_by(job) || respondents::tells_apart(job, None) || rolls::demands(job).is_some()
 }
 
-/// Whether some phones may be too old to answer `job`. They are the ones that skip the measuring job.
+/// The [edition](Question::edition) of the language that a phone must have to answer `job`, unless that measures others. Phones
+/// with the first skip the job that measures coverage.
+pub fn edition(job: &Job) -> u32 {
+    match job.question.parse().map_or(1, |it: Question| it.edition()) {
+        later @ 3.. if !is_measuring(job) => later,
+        _ => 1 + u32::from(needs_second_edition(job)),
+    }
+}
+
+/// Whether some phones may be too old to answer `job`.
 pub fn needs_newer_sdk(job: &Job) -> bool {
+    edition(job) > 1
+}
+
+fn needs_second_edition(job: &Job) -> bool {
     let is_newer = |column: &&str| {
         Action::EVER.iter().any(|it| it.0 == *column)
             || counters(0).any(|(_, adds, _)| adds.columns().any(|it| it == *column))
@@ -212,6 +225,24 @@ impl Census {
     /// The check-ins that answered, in a `region` or in the whole fleet.
     pub fn uploads(&self, region: Option<&Value>) -> Option<Total> {
         self.row(region).map(|row| row[0])
+    }
+
+    /// The regions that it lists.
+    pub fn regions(&self) -> impl Iterator<Item = &Value> {
+        self.regions.keys()
+    }
+
+    /// Whether it lists `region`.
+    pub fn lists(&self, region: &Value) -> bool {
+        self.regions.contains_key(region)
+    }
+
+    /// The least and the most that answered in the regions that it does not list.
+    pub fn unlisted(&self) -> Option<[Total; 2]> {
+        let released = self.regions.values().flatten().map(|row| row[0].scaled(-1.0));
+        let most = Total::sum(released.chain([self.uploads(None)?]));
+        let withheld = self.regions.values().filter(|it| it.is_none()).count() as f64;
+        Some([Total { value: most.value - withheld * self.threshold.interval().high, ..most }, most])
     }
 
     /// The most that answered in a `region` that it lists and has withheld.

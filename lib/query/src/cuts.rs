@@ -67,11 +67,15 @@ pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fle
             }
         }
         let touched = question.touched(&job, rows.iter(), &());
-        if question.sample.is_some() {
+        if let Some(sample) = &question.sample {
             phones += usize::from(!touched.is_empty());
             for (cohort, chance) in chances(&touched).filter(|(it, _)| it.level == 0) {
-                for ((sum, count), counter) in sums.iter_mut().zip(&cohort.cell.counts).zip(&job.counters) {
-                    sum.kept += mean_sent(*count, chance, counter.cap);
+                for (at, (sum, counter)) in sums.iter_mut().zip(&job.counters).enumerate() {
+                    // No cap cuts a mean.
+                    sum.kept += match sample.is_mean(counter) {
+                        true => cohort.sum(at) as f64,
+                        false => mean_sent(&job, sample, cohort, chance, at)[0] * sample.unit_of(counter) as f64,
+                    };
                 }
             }
             continue;

@@ -70,7 +70,7 @@ pub(crate) fn needs_whole_days(
         }
         return Ok(false);
     }
-    let dimension = question.dimension_of(job, EVENT_DATE).map(|at| &job.dimensions[at].column);
+    let dimension = question.dimension_with(job, EVENT_DATE).map(|it| &it.column);
     let others = question.select.iter().filter(|(name, _)| Some(*name) != dimension).map(|(_, it)| it);
     // Terms are compiled for a day's age, and a released row has its date.
     let reads_date = |term: &Term| match (term, dimension) {

@@ -52,6 +52,12 @@ impl Total {
         Self { value: factor * self.value, variance: factor.powi(2) * self.variance, ..self }
     }
 
+    /// What it stands for, if it is in some `unit`. Each of its cohort's `uploads` was rounded to that at random.
+    pub fn in_full(self, unit: u64, uploads: f64) -> Self {
+        let rounding = if unit > 1 { self.value.min(uploads / 4.0).max(0.0) } else { 0.0 };
+        Self { variance: self.variance + rounding, cap: self.cap * unit as f64, ..self }.scaled(unit as f64)
+    }
+
     /// Of totals whose noises are independent, and to all of which one phone may add.
     pub fn sum(totals: impl Iterator<Item = Self>) -> Self {
         totals.fold(Self { value: 0.0, variance: 0.0, cap: 0.0 }, |sum, it| Self {
@@ -163,13 +169,18 @@ fn percentile(quantile: f64, buckets: &[Total], edges: &[i64]) -> Option<Interva
             + variance(&buckets[below..]) * quantile.powi(2);
         Z_95 * (noise + chance).sqrt()
     };
-    let mut excess: Vec<f64> = (0..=count)
-        .map(|edge| buckets[..edge].iter().map(|it| it.value).sum::<f64>() - quantile * all)
-        .collect();
+    let excess = (0..=count).map(|edge| buckets[..edge].iter().map(|it| it.value).sum::<f64>() - quantile * all);
+    Some(crossing(excess.collect(), |edge| [margin(edge); 2], edges))
+}
+
+/// Where the `excess` of the values below each of some `edges`, over a percentile's share of all, passes zero. `margins` gives by
+/// how much more and how much less that may truly be, at each edge but the outer two.
+pub(crate) fn crossing(mut excess: Vec<f64>, margins: impl Fn(usize) -> [f64; 2], edges: &[i64]) -> Interval {
+    let count = edges.len() - 1;
     // Noise can make the running sums fall. Sorting them never increases the error.
     excess.sort_by(f64::total_cmp);
-    let surely_below = (1..count).take_while(|edge| excess[*edge] < -margin(*edge)).count();
-    let surely_above = (1..count).rev().take_while(|edge| excess[*edge] > margin(*edge)).count();
+    let surely_below = (1..count).take_while(|edge| excess[*edge] < -margins(*edge)[0]).count();
+    let surely_above = (1..count).rev().take_while(|edge| excess[*edge] > margins(*edge)[1]).count();
     let (low, high) = (edges[surely_below] as f64, edges[count - surely_above] as f64 - 1.0);
 
     let bucket = excess.partition_point(|it| *it <= 0.0).clamp(1, count) - 1;
@@ -177,5 +188,5 @@ fn percentile(quantile: f64, buckets: &[Total], edges: &[i64]) -> Option<Interva
         (-excess[bucket] / (excess[bucket + 1] - excess[bucket]).max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
     // Each integer stands for the half on either side of it.
     let value = edges[bucket] as f64 - 0.5 + part * (edges[bucket + 1] as f64 - edges[bucket] as f64);
-    Some(Interval { value: value.max(low).min(high), low, high })
+    Interval { value: value.max(low).min(high), low, high }
 }

@@ -4,7 +4,7 @@
 //! precise and too low, by a ratio that all the rows measure together. A row's estimate weighs its own wide total against
 //! its narrow one times that ratio (empirical Bayes). So large cohorts go by their own measurement, and small ones by the
 //! pooled ratio. See journal/right-answers-by-default.md. A cohort may be unlike the others, so its interval also holds
-//! all that [its own totals](crate::paired) allow.
+//! all that [its own totals](crate::paired) allow. In a job [per phone](crate::per_phone), a count's mean is its narrow total.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,7 @@ use question::{Formula, Notes, Pair, Question, Value};
 
 use crate::{Interval, Total, estimate, noise::affords_every_cap, paired::Paired};
 
-/// The variance of the compiler's guess at a ratio.
+/// The variance of the compiler's guess at a ratio. For a mean, whose ratio can be far above 1, it is relative.
 const GUESS_VARIANCE: f64 = 0.09;
 /// A cohort's own ratio differs from the pooled one by about this much, and this share of the pooled one's excess over 1.
 const LEAST_SPREAD: f64 = 0.01;
@@ -60,6 +60,8 @@ struct Sampled {
     cut: Option<usize>,
     /// Of each column, for one upload.
     caps: Vec<f64>,
+    /// The mean ones, each with whether phones round what they send there.
+    means: Vec<(usize, bool)>,
     /// The narrow columns that, added up, have at least 1 from each upload that sent them.
     of_all_rows: Vec<usize>,
     /// Whether a phone can have several cohorts to draw from.
@@ -118,6 +120,10 @@ impl Estimator {
                 totals[column].cap = job.caps[column];
                 counts[column] = with_the_draw(totals[column]);
             }
+        }
+        for &(column, is_rounded) in &job.means {
+            totals[column].cap = job.caps[column];
+            counts[column] = if is_rounded { Total::interval_with_chance } else { with_the_draw }(totals[column]);
         }
         let pool = self.pools.get(&level);
         let in_parts =
@@ -180,9 +186,12 @@ impl Sampled {
         let sample = question.sample.as_ref()?;
         let narrow = notes.pairs.iter().map(|pair| pair.narrow);
         let is_plain = |column: &usize| !question.select.contains_key(&job.counters[column - 1].name);
+        let caps = job.counters.iter().map(|it| f64::from(it.cap) * sample.unit_of(it) as f64);
+        let means = (1..).zip(&job.counters).filter(|(_, it)| sample.is_mean(it));
         Some(Self {
+            means: means.map(|(column, _)| (column, !is_plain(&column))).collect(),
             cut: job.counters.iter().position(|counter| sample.is_cut(counter)).map(|at| 1 + at),
-            caps: [1].into_iter().chain(job.counters.iter().map(|it| it.cap)).map(f64::from).collect(),
+            caps: [1.0].into_iter().chain(caps).collect(),
             of_all_rows: narrow.clone().find(is_plain).map_or_else(|| narrow.collect(), |it| vec![it]),
             is_drawn: !notes.one_cohort,
             is_rationed: !affords_every_cap(job),
@@ -208,7 +217,10 @@ impl Sampled {
             let noise = (wide.variance + most.powi(2) * narrow.variance).sqrt();
             let rows: Vec<_> =
                 rows.iter().map(|row| (self.narrow(pair, row, &pool), row[pair.wide])).collect();
-            (wide.value - most * narrow.value <= SURE * noise).then(|| Ratio::pooled(&rows, pair.ratio))
+            let variance = GUESS_VARIANCE * if self.means.is_empty() { 1.0 } else { pair.ratio.powi(2) };
+            // Every phone sends its means.
+            (!self.means.is_empty() || wide.value - most * narrow.value <= SURE * noise)
+                .then(|| Ratio::pooled(&rows, Ratio { value: pair.ratio, variance }))
         };
         Pool { ratios: self.pairs.iter().map(ratio).collect(), ..pool }
     }
@@ -259,7 +271,9 @@ impl Sampled {
         let pair @ &Pair { narrow, wide, .. } = &self.pairs[at];
         let pooled =
             pool.and_then(|pool| Some(pool.ratios[at]?.estimate(self.narrow(pair, row, pool), row[wide])));
+        // No truth is under its narrow total, however unlucky the wide one is.
         let total = pooled.unwrap_or(row[wide]);
+        let total = Total { value: total.value.max(row[narrow].value), ..total };
         let (within, beyond) = (row[narrow].value.max(0.0), (total.value - row[narrow].value).max(0.0));
         let clumped = self.caps[narrow] * within + self.caps[wide] / 2.0 * beyond;
         Total { cap: (clumped / total.value.max(1.0)).min(self.caps[wide]), ..total }
@@ -276,6 +290,9 @@ impl Sampled {
 
     /// How many narrow rows the uploads of `row` lack, beyond what noise may explain.
     fn missing_rows(&self, row: &[Total], pool: &Pool) -> f64 {
+        if !self.means.is_empty() {
+            return 0.0;
+        }
         let (uploads, rows) = (row[0], self.all_rows(row));
         let shortfall = (pool.rows_per_upload * uploads.value - rows.value).max(0.0);
         let variance = pool.rows_per_upload.powi(2) * uploads.variance + rows.variance;
@@ -295,11 +312,11 @@ fn is_surely_cut(cut: &Total) -> bool {
 
 impl Ratio {
     /// From each row's narrow and wide total, by weighted least squares, with the compiler's `guess` as a prior.
-    fn pooled(rows: &[(Total, Total)], guess: f64) -> Self {
+    fn pooled(rows: &[(Total, Total)], guess: Self) -> Self {
         // The weights depend on the answer, and three rounds settle it.
-        let mut ratio = Self { value: guess, variance: GUESS_VARIANCE };
+        let mut ratio = guess;
         for _ in 0..3 {
-            let (mut precision, mut sum) = (1.0 / GUESS_VARIANCE, guess / GUESS_VARIANCE);
+            let (mut precision, mut sum) = (1.0 / guess.variance, guess.value / guess.variance);
             for (narrow, wide) in rows {
                 let size = narrow.value.max(0.0);
                 let variance =

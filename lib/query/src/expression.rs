@@ -27,6 +27,8 @@ pub(crate) struct Table<'a> {
     pub tabulated: &'a RefCell<BTreeSet<String>>,
     /// Whether the job's counts are [sampled](crate::sampling), and so look at all of a phone's rows.
     pub is_sampled: bool,
+    /// Whether counters may have a [unit](question::Sample::unit), and so hold sums of any size.
+    pub has_units: bool,
     pub rules: Rules,
     /// Whether its values name cohorts, as those of keys do.
     pub makes_labels: bool,
@@ -60,6 +62,7 @@ impl<'a> Table<'a> {
                 budget,
                 tabulated,
                 is_sampled: false,
+                has_units: false,
                 rules,
                 makes_labels: false,
                 aliases: &[],
@@ -178,9 +181,21 @@ impl<'a> Table<'a> {
             }
             _ => match self.test_by_phones(sql)? {
                 Some(expr) => Ok(Typed::new(expr, Values::Range { from: 0, to: 1 })),
-                None => self.tabulated(sql),
+                None => self.tabulated(sql).or_else(|refusal| self.kept_within(&name, &operands).ok_or(refusal)),
             },
         }
+    }
+
+    /// `LEAST` or `GREATEST` of a constant and a number that has too many values for a table.
+    fn kept_within(self, function: &str, operands: &[&Sql]) -> Option<Typed> {
+        let (&[a, b], "LEAST" | "GREATEST") = (operands, function) else { return None };
+        let (inner, end) = integer(b).map(|end| (a, end)).or_else(|| Some((b, integer(a)?)))?;
+        let Typed { expr, values: Values::Range { from, to }, .. } = self.value(inner).ok()? else { return None };
+        let (from, to) = if function == "LEAST" { (from, to.min(end)) } else { (from.max(end), to) };
+        (0..2).try_for_each(|_| self.budget.copy(&expr, inner)).ok().filter(|()| from < to)?;
+        let nearer = |low, high, end| (expr.clone().between(low, high), Expr::Value(Value::Integer(end)));
+        let cases = vec![nearer(None, Some(from), from), nearer(Some(to), None, to), (Expr::ONE, expr.clone())];
+        Some(Typed::new(Expr::Case(cases), Values::Range { from, to }))
     }
 
     /// A test that holds unless `sql` is NULL, and is NULL itself if so.

@@ -31,7 +31,7 @@ pub(crate) fn measures(job: &Job, question: &Question, selected: usize) -> Vec<M
     let dimension = question.dimension_of(job, HOURS_AGO);
     let is_mixed = tests.iter().any(|test| test.columns().any(|column| column != HOURS_AGO))
         || question.select.iter().any(|(name, expr)| {
-            reads_age(expr) && dimension.is_none_or(|at| job.dimensions[at].column != *name)
+            reads_age(expr) && question.dimension_with(job, HOURS_AGO).is_none_or(|it| it.column != *name)
         });
     if is_mixed || (tests.is_empty() && dimension.is_none()) {
         return Vec::new();

@@ -38,10 +38,11 @@ pub(crate) fn misses_actions(job: &Job, question: &Question) -> bool {
     };
     let moves = |name: &String| can(question.select.get(name).unwrap_or(&Expr::column(name)), |a, b| a != b);
     let falls = |adds: &Expr| can(adds, |before, after| before > after.max(Some(&Value::Integer(0))));
-    // A warning's place among an earlier upload's first rows is not known.
-    question.select.values().flat_map(Expr::nodes).any(|it| matches!(it, Expr::First(..)))
+    // Neither a warning's place nor its weight among an earlier upload's rows is known.
+    question.has_means()
+        || question.select.values().flat_map(Expr::nodes).any(|it| matches!(it, Expr::First(..)))
         || in_some_warning(&[filter], |before, after| passes(before) && !passes(after))
-        || job.dimensions.iter().any(|it| moves(&it.column))
+        || question.dimensions(job).any(|it| moves(&it.column))
         || job.counters.iter().filter_map(|it| question.select.get(&it.name)).any(falls)
 }
 
@@ -54,6 +55,7 @@ pub(crate) fn inflates_uploads(job: &Job, question: &Question, notes: &Notes) ->
     };
     // Without counters, a warning is sent only once.
     !job.counters.is_empty()
+        && !question.has_means()
         && reads_actions(job, question)
         && notes.terms().flat_map(Term::nodes).any(is_arithmetic)
 }

@@ -3,10 +3,10 @@
 use std::{collections::BTreeSet, fmt};
 
 use protocol::{Domain, Job};
-use question::{Expr, Notes, OPENS_ITS_OWN_TESTS, Question, Value};
+use question::{CHECK_INS, Expr, Notes, OPENS_ITS_OWN_TESTS, Question, Value};
 use serde::Serialize;
 
-use crate::amounts::is_built_in;
+use crate::amounts::{ends, is_built_in};
 
 /// One such column. `Display` gives it as in exports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -28,6 +28,9 @@ pub struct Limit {
     /// If the job groups by it, whether each such dimension has a position for other values.
     #[serde(skip)]
     has_other: Option<bool>,
+    /// Whether it counts a day's events, and its range is the cap that `per = 'phone'` gave its sums.
+    #[serde(skip)]
+    pub(crate) is_capped: bool,
 }
 
 /// A column's range when a job was made.
@@ -85,7 +88,7 @@ impl Limit {
                 _ => {}
             }
         }
-        let ranges = job.dimensions.iter().filter(|it| matches!(it.domain, Domain::Range { .. }));
+        let ranges = question.dimensions(job).filter(|it| matches!(it.domain, Domain::Range { .. }));
         let grouped = Vec::from_iter(ranges.flat_map(|it| {
             let columns = question.select.get(&it.column).map_or(vec![it.column.as_str()], Expr::results);
             let has_other = notes.has_other(it);
@@ -102,14 +105,27 @@ impl Limit {
                 .iter()
                 .any(|pair| pair.contains(name) && pair.iter().all(|it| integers.contains(it))),
             has_other: grouped.iter().filter(|it| it.0 == *name).map(|it| it.1).min(),
+            is_capped: false,
         };
-        integers.iter().map(limit).collect()
+        let capped = job.counters.iter().filter(|_| notes.per_phone && question.from == CHECK_INS).filter_map(|it| {
+            let adds = question.select.get(&it.name)?;
+            let (name, to) = (column(adds)?, i64::from(it.cap));
+            let range = Some(Ends { from: 0, to });
+            (is_built_in(name) && to < ends(adds, &notes).1).then(|| Self { range, is_capped: true, ..limit(&name) })
+        });
+        let mut all = Vec::from_iter(integers.iter().map(limit).chain(capped));
+        all.sort_by(|a, b| a.column.cmp(&b.column));
+        all.dedup();
+        all
     }
 
     /// What it means, for people.
     pub fn explanation(&self) -> String {
         let column = &self.column;
         let first = match self.range {
+            Some(Ends { to, .. }) if self.is_capped => format!(
+                "Limit: a phone adds at most {to} of {column} a day to sums and averages. LEAST({column}, N) sets another limit."
+            ),
             Some(Ends { from, to }) => format!(
                 "Limit: {column} runs from {from} to {to}. Sums, averages, percentiles and functions take a value beyond that as \
                  the nearer end, and earlier versions of the SDK drop it."

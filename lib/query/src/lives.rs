@@ -92,7 +92,7 @@ fn days(job: &Job) -> u32 {
 /// What it takes of [`MAX_WORK`] to draw and count one phone, given its number of rows.
 pub(crate) fn counting_work(job: &Job, question: &Question, schema: &Schema) -> impl Fn(usize) -> usize {
     let names = |domain: &Domain| if let Domain::Names(names) = domain { names.len() } else { 1 };
-    let searched: usize = job.dimensions.iter().map(|it| names(&it.domain)).sum();
+    let searched: usize = question.dimensions(job).map(|it| names(&it.domain)).sum();
     let (levels, columns) = (question.levels(job), schema.columns(&question.from).count());
     let per_row = 100 + job.question.len() * levels + 20 * columns + searched / 4;
     // Each row looks for its cohorts among those of the rows before it.

@@ -3,7 +3,7 @@
 use admission::spending::daily_rho_at_bounds;
 use privacy::METER_DAYS;
 use protocol::{Job, JobError};
-use question::{CHECK_INS, Formula, Notes};
+use question::{CHECK_INS, Formula, Notes, Question};
 
 use crate::{Fleet, Schema, lives::Lives};
 
@@ -58,7 +58,9 @@ pub(crate) fn calibrate(job: Job, table: &str, noise: Noise, schema: &Schema) ->
 /// the wide ones measure the loss.
 pub(crate) fn can_run_out(job: &Job) -> bool {
     let mut without_narrow = job.clone();
-    Notes::of(job).pairs.iter().for_each(|pair| without_narrow.counters[pair.narrow - 1].cap = 0);
+    let is_of_means = job.question.parse().is_ok_and(|it: Question| it.has_means());
+    let pairs = Notes::of(job).pairs.into_iter().filter(|_| !is_of_means);
+    pairs.for_each(|pair| without_narrow.counters[pair.narrow - 1].cap = 0);
     !affords_every_cap(&without_narrow)
 }
 

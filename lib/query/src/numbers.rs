@@ -5,7 +5,8 @@ use question::{Expr, MAX_ORDER, Order, Term};
 use sqlparser::ast::Spanned;
 
 use crate::{
-    aggregate::{Aggregate, Count, Counters, Wanted},
+    aggregate::{Aggregate, Count, Wanted},
+    counters::{Counters, Forms},
     error::{Result, SqlError},
     expression::Table,
     parse::{Ordering, Statement},
@@ -22,7 +23,7 @@ pub(crate) struct Numbers {
 }
 
 impl Numbers {
-    pub fn of(statement: &Statement, selection: &Selection<'_>, table: Table<'_>) -> Result<Self> {
+    pub fn of(statement: &Statement, selection: &Selection<'_>, table: Table<'_>, forms: Forms) -> Result<Self> {
         let (mut terms, mut derived) = (Terms::new(table, selection), Vec::new());
         for at in (0..selection.items.len()).filter(|at| selection.roles[*at] == Role::Number) {
             derived.extend(terms.select(at)?.map(|term| (selection.names[at].clone(), term)));
@@ -43,16 +44,16 @@ impl Numbers {
             let message = "another aggregate would change which phones uploads counts";
             return Err(SqlError::new(other.at, message, "give COUNT(*) another name"));
         }
-        let mut counters = Counters::of(&aggregates, &selection.taken())?;
+        let mut counters = Counters::of(&aggregates, &selection.taken(), forms)?;
         let has_one_cohort = !selection.keys.iter().any(|key| table.varies(&key.value.expr));
         // A phone names no cohort to which it adds nothing, so `uploads` is whole only beside a count of every row.
         if let Some(at) = aggregates.first().map(|it| it.at)
             && needs_all_uploads(&derived, having.as_ref(), &order, has_one_cohort)
             && !counters.counts.iter().any(|(_, count)| count.is_plain())
         {
-            let aggregate = Aggregate::Count(Count { adds: Expr::ONE, cap: 1, noise: None, most_per_row: 1 });
+            let aggregate = Aggregate::Count(Count::once(Expr::ONE));
             aggregates.push(Wanted { name: "count".into(), aggregate, at, is_selected: false });
-            counters = Counters::of(&aggregates, &selection.taken())?;
+            counters = Counters::of(&aggregates, &selection.taken(), forms)?;
         }
         let resolve = |term| resolved(term, &counters.terms);
         Ok(Self {

@@ -11,16 +11,18 @@ const FAR: i64 = 1 << 62;
 /// `job`, with that position in each dimension that [needs](lacking) it, unless the aggregators would then count it in a
 /// costlier way or not at all.
 pub(crate) fn with_others(job: Job, schema: &Schema) -> Job {
-    let Ok(question) = job.question.parse::<Question>() else { return job };
+    let Ok(mut question) = job.question.parse::<Question>() else { return job };
     let notes = Notes { others: lacking(&job, &question, schema), ..Notes::of(&job) };
     let mut wider = Job { notes: notes.text(), ..job.clone() };
-    for dimension in wider.dimensions.iter_mut().filter(|it| notes.has_other(it)) {
+    let rollup = question.rollup;
+    for dimension in wider.dimensions.iter_mut().chain(&mut question.beside).filter(|it| notes.has_other(it)) {
         match &mut dimension.domain {
-            Domain::Names(names) => names.insert(names.len() - usize::from(question.rollup), OTHER.into()),
+            Domain::Names(names) => names.insert(names.len() - usize::from(rollup), OTHER.into()),
             Domain::Range { count, .. } => *count += 1,
             Domain::Listed { .. } | Domain::Opaque => {}
         }
     }
+    wider.question = question.text();
     let standing = |job: &Job| {
         let is_sound = job.cohorts() <= 1 << 63 && with_short_lists(job).check_for(false).is_ok();
         (
@@ -30,7 +32,7 @@ pub(crate) fn with_others(job: Job, schema: &Schema) -> Job {
             is_sound && admission::check_cost(job, []).is_ok(),
         )
     };
-    if notes.others.is_empty() || standing(&wider) != standing(&job) { job } else { wider }
+    if notes.others.is_empty() || !question.fits(&wider) || standing(&wider) != standing(&job) { job } else { wider }
 }
 
 /// The dimensions of `job` in which a row may yet have no position. The schema can gain a name or make a column optional, and
@@ -56,5 +58,5 @@ pub(crate) fn lacking(job: &Job, question: &Question, schema: &Schema) -> Vec<St
     let lacks = |it: &&Dimension| {
         !notes.has_other(it) && !is_taken(it) && lacks_values(it, question, &notes, columns.iter())
     };
-    job.dimensions.iter().filter(lacks).map(|it| it.column.clone()).collect()
+    question.dimensions(job).filter(lacks).map(|it| it.column.clone()).collect()
 }

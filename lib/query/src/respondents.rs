@@ -29,8 +29,8 @@ const OLDER_SIZES: i64 = 1024;
 /// What a phone must have, or else it skips a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Demands {
-    /// An SDK later than version 0.1.
-    pub newer_sdk: bool,
+    /// An SDK that reads this [edition](Question::edition) of questions.
+    pub edition: u32,
     /// A schema of at least this size. It is 0 if any will do.
     pub schema: i64,
     /// Consent to name the domains of links.
@@ -123,13 +123,13 @@ pub fn is_long(job: &Job) -> bool {
 
 impl Demands {
     /// Those of the job that measures [coverage].
-    pub const OF_COVERAGE: Self = Self { newer_sdk: true, schema: 0, domains: false };
+    pub const OF_COVERAGE: Self = Self { edition: 2, schema: 0, domains: false };
 
     /// Those of an engineer's `job`. `schema` is the newest that is known, which is enough for a job that names none.
     pub fn of(job: &Job, schema: Option<&Schema>) -> Self {
         let needed = Notes::of(job).needed_schema().or(schema.map(Schema::size)).unwrap_or(i64::MAX);
         Self {
-            newer_sdk: coverage::needs_newer_sdk(job),
+            edition: coverage::edition(job),
             schema: if Caveat::depends_on_apps(job) { needed } else { 0 },
             domains: Caveat::domains_off(job, schema).is_some(),
         }
@@ -140,9 +140,19 @@ impl Demands {
         crate::rolls::demands(job)
     }
 
+    /// Those of a roll that counts the phones which meet these, but for any that skip coverage.
+    pub fn of_their_roll(self) -> Self {
+        Self { edition: self.edition.max(Self::OF_COVERAGE.edition), ..self }
+    }
+
+    /// Whether a phone that coverage counts can fail these for another reason than its schema.
+    pub fn go_beyond_schema(self) -> bool {
+        self.domains || self.edition > Self::OF_COVERAGE.edition
+    }
+
     /// Whether every phone that meets these meets the `others` too.
     pub fn include(self, others: Self) -> bool {
-        self.newer_sdk >= others.newer_sdk && self.schema >= others.schema && self.domains >= others.domains
+        self.edition >= others.edition && self.schema >= others.schema && self.domains >= others.domains
     }
 }
 

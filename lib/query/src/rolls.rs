@@ -4,11 +4,11 @@
 //! so it gives them their share of the check-ins and their phone-days. Jobs share one if phones skip them for the same
 //! reasons. See journal/rolls.md.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, num::NonZeroU64};
 
 use phone::coverage::{HOURS_COVERED, SCHEMA_SIZE};
 use protocol::{CohortKey, Day, Dimension, Domain, Job};
-use question::{Expr, Notes, Question, Value, domain_name};
+use question::{Expr, Notes, Question, Sample, Value, domain_name};
 
 use crate::{
     Caveat, Schema,
@@ -47,14 +47,14 @@ impl Class {
         if !can_have(job) || !schema.fills_in(SCHEMA_SIZE) || !schema.fills_in(HOURS_COVERED) {
             return Vec::new();
         }
-        let (demands, hours) = (Demands { newer_sdk: true, ..Demands::of(job, Some(schema)) }, period(job));
+        let (demands, hours) = (Demands::of(job, Some(schema)).of_their_roll(), period(job));
         let (has_days, regions) =
             (coverage::matters_to(job), coverage::regions(schema).filter(|_| coverage::is_by_region(job)));
-        let has_other_phones = demands.domains || demands.schema > first_schema || respondents::is_long(job);
+        let has_other_phones = demands.go_beyond_schema() || demands.schema > first_schema || respondents::is_long(job);
         let is_needed = match &regions {
             // Coverage may not list the regions that the schema has gained.
             Some(_) if has_other_phones || Notes::of(job).schema_size > Some(first_schema) => true,
-            _ => has_days && (has_other_phones || hours < 24),
+            _ => demands.edition > 2 || has_days && (has_other_phones || hours < 24),
         };
         let of_fleet = Self { demands, hours, regions: None, wanted: Vec::new() };
         let by_region = regions.map(|it| Self { wanted: regions_of(job), regions: Some(it), ..of_fleet });
@@ -77,11 +77,14 @@ impl Class {
     /// Its roll. That begins and ends with `long`, if a [long](respondents::is_long) job is given, and otherwise renews itself
     /// from the day `first`. Its `epsilon` is for each 28 days.
     pub fn roll(&self, long: Option<&Job>, first: Day, epsilon: f64) -> Option<Job> {
-        let Demands { schema, domains, .. } = self.demands;
+        let Demands { edition, schema, domains } = self.demands;
         let mut description =
             "How many check-ins can answer other jobs, and the time that they cover".to_owned();
         if schema > 0 {
             description += &format!("; of apps whose schema has a size of {schema} or more");
+        }
+        if edition > 2 {
+            description += &format!("; of SDKs that read edition {edition} of questions");
         }
         if domains {
             description += "; of phones that name domains";
@@ -107,7 +110,9 @@ impl Class {
 pub fn can_have(job: &Job) -> bool {
     Notes::of(job).schema_size.is_some()
         && job.budget.is_some()
-        && (coverage::matters_to(job) || coverage::is_by_region(job) && Caveat::can_be_whole(job))
+        && (coverage::matters_to(job)
+            || coverage::edition(job) > 2
+            || coverage::is_by_region(job) && Caveat::can_be_whole(job))
 }
 
 /// The rolls and the count of respondents that `job` needs, from the day `first`, unless some of the `others` will do. This is
@@ -144,7 +149,7 @@ pub fn demands(job: &Job) -> Option<Demands> {
         Expr::Between(_, None, Some(too_old)) => too_old.checked_add(1),
         _ => None,
     })?;
-    let demands = Demands { newer_sdk: true, schema, domains: job.is_opaque() };
+    let demands = Demands { edition: asked.edition(), schema, domains: job.is_opaque() };
     (asked == question(demands, is_by_region, &regions_in(&asked))).then_some(demands)
 }
 
@@ -183,7 +188,7 @@ fn regions_in(question: &Question) -> Vec<Value> {
 /// Those that an engineer's `job` by region lists.
 fn regions_of(job: &Job) -> Vec<Value> {
     let listed = job.question.parse().ok().and_then(|question: Question| {
-        let dimension = &job.dimensions[question.dimension_of(job, REGION)?];
+        let dimension = question.dimension_with(job, REGION)?;
         let mut all = coverage::values(&dimension.domain)?;
         all.truncate(Notes::of(job).listed(dimension, question.rollup) as usize);
         Some(all)
@@ -195,7 +200,10 @@ fn regions_of(job: &Job) -> Vec<Value> {
 fn question(demands: Demands, rollup: bool, regions: &[Value]) -> Question {
     let is_too_old = Expr::column(SCHEMA_SIZE).between(None, Some(demands.schema.saturating_sub(1)));
     let filter = Expr::Case(vec![(is_too_old, Expr::Value(Value::Integer(0))), (Expr::ONE, Expr::ONE)]);
-    let question = Question { rollup, ..of_every_check_in() }.filtered(filter);
+    // A unit of 1 changes nothing, but for who can read it.
+    let unit = (demands.edition > 2).then(|| (HOURS_COVERED.into(), NonZeroU64::MIN));
+    let sample = Some(Sample { unit: unit.into_iter().collect(), ..Sample::default() });
+    let question = Question { rollup, sample, ..of_every_check_in() }.filtered(filter);
     let question = question.selecting(HOURS_COVERED, coverage::hours_covered().1);
     let case = |(at, region): (usize, &Value)| {
         (Expr::In(Expr::column(REGION).into(), [region.clone()].into()), Expr::Value(Value::Name(domain(at))))

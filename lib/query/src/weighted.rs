@@ -1,7 +1,7 @@
 //! What a phone that [draws its cohort](question::Sample) sends, on average over the draw.
 
 use protocol::Job;
-use question::{Question, Touched};
+use question::{Question, Sample, Touched};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -23,6 +23,8 @@ pub(crate) struct Weighted {
     pub mean: f64,
     /// The share of the job's rows that add to the counter.
     pub per_row: f64,
+    /// The true total, as a multiple of that of each phone's mean.
+    pub ratio_to_mean: f64,
     /// Each number that a made-up phone may send, with its chance.
     outcomes: Vec<(f64, f64)>,
 }
@@ -35,9 +37,13 @@ pub fn chances(touched: &[Touched]) -> impl Iterator<Item = (&Touched, f64)> {
     })
 }
 
-/// The mean of what a phone sends under `cap`, for a `count` in a cohort that it draws with this `chance`.
-pub fn mean_sent(count: u32, chance: f64, cap: u32) -> f64 {
-    f64::from(count).min(chance * f64::from(cap))
+/// What a phone sends for the counter of `job` at this place, on average and in its unit, if it draws the `cohort` with this
+/// `chance`. With that comes what it would send under no cap.
+pub fn mean_sent(job: &Job, sample: &Sample, cohort: &Touched, chance: f64, counter: usize) -> [f64; 2] {
+    let (sum, counter) = (cohort.sum(counter) as f64, &job.counters[counter]);
+    let weight = if sample.is_mean(counter) { chance / f64::from(cohort.counted_rows) } else { 1.0 };
+    let whole = sum * weight / sample.unit_of(counter) as f64;
+    [whole.min(chance * f64::from(counter.cap)), whole]
 }
 
 impl Weighted {
@@ -45,6 +51,7 @@ impl Weighted {
     /// nothing. The same for the same arguments.
     pub fn guess(job: &Job, question: &Question, schema: &Schema, fleet: &Fleet) -> Vec<Self> {
         let (mut outcomes, mut rows) = (vec![Vec::new(); job.counters.len()], 0.0);
+        let mut means = vec![0.0; job.counters.len()];
         if let Ok(probe) = with_short_lists(job).calibrated().and_then(|it| it.check_for(false)) {
             let crowd = Crowd::with_commonest(VALUES as u64, schema, fleet);
             let (work_of, mut dice) = (counting_work(&probe, question, schema), ChaCha8Rng::seed_from_u64(0));
@@ -55,21 +62,22 @@ impl Weighted {
                 (phones, work) = (phones + usize::from(!touched.is_empty()), work + work_of(events.len()));
                 for (cohort, chance) in chances(&touched).filter(|(it, _)| it.level == 0) {
                     rows += f64::from(cohort.counted_rows);
-                    for (outcomes, count) in outcomes.iter_mut().zip(&cohort.cell.counts) {
+                    for ((outcomes, mean), count) in outcomes.iter_mut().zip(&mut means).zip(&cohort.cell.counts) {
+                        *mean += chance * f64::from(*count) / f64::from(cohort.counted_rows);
                         outcomes.extend((*count > 0).then(|| (f64::from(*count) / chance, chance)));
                     }
                 }
             }
         }
-        let (_, again) = fleet.rows_of(schema, &question.from);
-        let of = |outcomes: Vec<(f64, f64)>| {
+        let each = 1.0 / (1.0 - fleet.rows_of(schema, &question.from).1);
+        let of = |(outcomes, mean): (Vec<(f64, f64)>, f64)| {
             let total: f64 = outcomes.iter().map(|(count, chance)| count * chance).sum();
             match outcomes.iter().map(|(_, chance)| chance).sum::<f64>() {
-                ..ENOUGH => Self { mean: 1.0 / (1.0 - again), per_row: 0.0, outcomes: Vec::new() },
-                phones => Self { mean: total / phones, per_row: total / rows, outcomes },
+                ..ENOUGH => Self { mean: each, per_row: 0.0, ratio_to_mean: each, outcomes: Vec::new() },
+                phones => Self { mean: total / phones, per_row: total / rows, ratio_to_mean: total / mean, outcomes },
             }
         };
-        outcomes.into_iter().map(of).collect()
+        outcomes.into_iter().zip(means).map(of).collect()
     }
 
     /// The true total, as a multiple of the total under `cap`.

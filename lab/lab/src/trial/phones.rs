@@ -25,6 +25,8 @@ pub struct TrialJob {
     pub hours: u32,
     /// What each of the job's percentiles is of, by its place among the measures.
     percentiles: Vec<(usize, Expr)>,
+    /// How many of the job's cohorts make one row of its result. It is 1 unless its percentiles are in classes.
+    classes: u64,
     /// Whether each counter counts the rows that pass a test. A phone's own counts are then the true ones, until it caps them.
     only_counts: bool,
     lists: LongLists,
@@ -40,10 +42,10 @@ pub struct Uploads {
     pub release: Slots,
     /// The records that are not empty, end to end.
     pub records: Vec<u8>,
-    /// Each cohort's columns, with no bounds, meter or noise.
+    /// The columns of each [row](TrialJob::row_of), with no bounds, meter, unit or noise.
     pub truth: HashMap<CohortKey, Vec<f64>>,
-    /// For each cohort and percentile, how many rows had each value. The job itself counts only buckets of values.
-    values: BTreeMap<(CohortKey, usize, i64), u64>,
+    /// For each row and percentile, the weight of the events that had each value. The job itself counts only buckets of values.
+    values: BTreeMap<(CohortKey, usize, i64), f64>,
     /// For each cohort and column, the mean over phones' draws of what they send. Empty if they draw nothing.
     pub means: HashMap<CohortKey, Vec<f64>>,
     /// Each column's total over all cohorts, after the job's bounds. It is the mean, if phones draw.
@@ -79,10 +81,11 @@ impl TrialJob {
         let is_test = |it: &Expr| {
             matches!(it, Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_))
         };
-        let only_counts = percentiles.is_empty() && adds.all(is_test);
+        let only_counts = percentiles.is_empty() && !question.has_means() && adds.all(is_test);
         Ok(Self {
             percentiles,
             only_counts,
+            classes: Notes::of(&job).classes.map_or(1, |it| it.positions()),
             question,
             layout: Layout::new(vec![job.clone()]).context("the job's uploads would be too large")?,
             tariffs: job.slots.iter().filter_map(|slot| Tariff::of(&job, slot)).collect(),
@@ -101,15 +104,28 @@ impl TrialJob {
 
     /// For a phone that draws this cohort with this `chance`, the mean of what it adds to each column.
     fn mean(&self, sample: &Sample, cohort: &Touched, chance: f64) -> Vec<f64> {
-        let counts = || cohort.cell.counts.iter().zip(&self.job.counters);
+        let sent = |(at, counter)| (query::mean_sent(&self.job, sample, cohort, chance, at), counter);
+        let counts: Vec<(_, &Counter)> = self.job.counters.iter().enumerate().map(sent).collect();
         // A count that is a fraction above its cap is rounded up so often, and one coin rounds all of them.
-        let excess = |(count, counter): (&u32, &Counter)| f64::from(*count) - chance * f64::from(counter.cap);
-        let cut =
-            counts().filter(|(_, it)| !sample.is_narrow(it)).map(excess).fold(0.0, f64::max).min(chance);
-        let mean = |(count, it): (&u32, &Counter)| {
-            if sample.is_cut(it) { cut } else { query::mean_sent(*count, chance, it.cap) }
-        };
-        once(chance).chain(counts().map(mean)).collect()
+        let excesses = counts.iter().filter(|(_, it)| sample.is_wide(it)).map(|([kept, whole], _)| whole - kept);
+        let cut = excesses.fold(0.0, f64::max).min(chance);
+        let means = counts.iter().map(|([kept, _], it)| if sample.is_cut(it) { cut } else { *kept });
+        once(chance).chain(means).collect()
+    }
+
+    /// The key of the row of the result that has `cohort`. If that has classes, it is the key of the first.
+    pub fn row_of(&self, cohort: CohortKey) -> CohortKey {
+        cohort.number().filter(|_| self.classes > 1).map_or(cohort, |it| (it - it % self.classes).into())
+    }
+
+    /// A column to which every row adds 1.
+    pub fn every_row(&self) -> Option<usize> {
+        self.job.counters.iter().position(|it| !self.question.select.contains_key(&it.name)).map(|at| 1 + at)
+    }
+
+    /// What a 1 in a release's `column` stands for.
+    pub fn unit(&self, column: usize) -> f64 {
+        column.checked_sub(1).map_or(1.0, |at| self.question.unit_of(&self.job.counters[at]) as f64)
     }
 
     /// Whether `cohort` is one of a `ROLLUP`'s subtotals, whose rows are in other cohorts too.
@@ -150,7 +166,9 @@ impl Uploads {
         for<'a> &'a R: Row,
     {
         let touched = self.touched(trial, slot, rows);
-        let is_drawn = trial.question.sample.is_some() && touched.len() > 1;
+        let TrialJob { question, .. } = trial;
+        let is_rounded = question.has_units() || question.has_means() && rows.len() > 1;
+        let is_drawn = question.sample.is_some() && touched.len() > 1 || is_rounded;
         if is_drawn || rows.len() > MAX_ALIKE_ROWS {
             return self.send(trial, &mut Meter::default(), slot, touched, 1);
         }
@@ -180,7 +198,7 @@ impl Uploads {
         let touched = trial.question.touched(&trial.job, rows.iter(), &trial.lists);
         match (self.release.contains(slot), trial.only_counts) {
             (false, _) => {}
-            (true, false) => self.add_truth(trial, rows),
+            (true, false) => self.add_truth(trial, rows, &touched),
             (true, true) => {
                 for Touched { cell, .. } in &touched {
                     let sums =
@@ -254,31 +272,32 @@ impl Uploads {
         }
     }
 
-    /// Each row is counted alone, so that no limit on a phone's rows applies.
-    fn add_truth<R>(&mut self, TrialJob { job, question, lists, percentiles, .. }: &TrialJob, rows: &[R])
+    /// Each row is counted alone, so that no limit on a phone's rows applies. Together they have touched `all` these cohorts.
+    fn add_truth<R>(&mut self, trial: &TrialJob, rows: &[R], all: &[Touched])
     where
         for<'a> &'a R: Row,
     {
-        let mut named = Vec::new();
+        let TrialJob { job, question, lists, percentiles, .. } = trial;
+        let (mut named, sample) = (Vec::new(), question.sample.as_ref());
         for row in rows {
             for touched in question.touched(job, slice::from_ref(row).iter(), lists) {
-                let cohort = &touched.cell.cohort;
+                let cohort = &trial.row_of(touched.cell.cohort);
+                let rivals = all.iter().filter(|it| it.level == touched.level).map(|it| it.counted_rows);
+                let weight = if question.has_means() { f64::from(rivals.sum::<u32>()).recip() } else { 1.0 };
                 let sums = self.truth.entry(*cohort).or_insert_with(|| vec![0.0; job.columns()]);
                 if !named.contains(cohort) {
                     named.push(*cohort);
                     sums[0] += 1.0;
                 }
                 let counters = sums[1..].iter_mut().zip(&job.counters);
-                for (sum, counter) in counters
-                    .filter(|(_, it)| !question.sample.as_ref().is_some_and(|sample| sample.is_cut(it)))
-                {
-                    *sum +=
-                        question.select.get(&counter.name).map_or(1.0, |it| query::without_bounds(it, &row));
+                for (sum, counter) in counters.filter(|(_, it)| !sample.is_some_and(|sample| sample.is_cut(it))) {
+                    let adds = question.select.get(&counter.name).map_or(1.0, |it| query::without_bounds(it, &row));
+                    *sum += if sample.is_some_and(|it| it.is_mean(counter)) { adds * weight } else { adds };
                 }
                 for (measure, value) in
                     percentiles.iter().filter_map(|(at, of)| Some((*at, of.integer(&row, 0)?)))
                 {
-                    *self.values.entry((*cohort, measure, value)).or_default() += 1;
+                    *self.values.entry((*cohort, measure, value)).or_default() += weight;
                 }
             }
         }
@@ -287,9 +306,9 @@ impl Uploads {
     /// The least value that the share `quantile` of a cohort's rows do not exceed.
     pub fn true_percentile(&self, cohort: CohortKey, measure: usize, quantile: f64) -> Option<f64> {
         let mut values = self.values.range((cohort, measure, i64::MIN)..=(cohort, measure, i64::MAX));
-        let mut left = quantile * values.clone().map(|(_, rows)| rows).sum::<u64>() as f64;
+        let mut left = quantile * values.clone().map(|(_, rows)| rows).sum::<f64>();
         values.find_map(|((.., value), rows)| {
-            left -= *rows as f64;
+            left -= *rows;
             (left <= 0.0).then_some(*value as f64)
         })
     }
@@ -317,6 +336,7 @@ fn percentiles(job: &Job, question: &Question) -> Vec<(usize, Expr)> {
     fn tested(bucket: &Expr) -> Option<Expr> {
         match bucket {
             Expr::First(_, test) => tested(test),
+            Expr::Or(tests) => tested(tests.first()?),
             Expr::Between(value, ..) => Some(Expr::clone(value)),
             _ => None,
         }

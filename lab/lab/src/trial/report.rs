@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use anyhow::{Context, Result};
-use front::api::{LabelledRow, Limit, ReleaseReport, full_name, label_rows};
+use front::api::{LabelledRow, Limit, ReleaseReport, label_rows};
 use protocol::{CohortKey, Hash, Row};
 use query::{
     Caveat, Interval, Released, Total,
@@ -141,7 +141,7 @@ impl Report {
             Source::File { scale, .. } => scale,
         };
         let outcome = release::make(trial, &uploads, scale)?;
-        let released: BTreeSet<_> = outcome.release.rows.iter().map(|row| row.cohort).collect();
+        let released: BTreeSet<_> = outcome.release.rows.iter().map(|row| trial.row_of(row.cohort)).collect();
         let mut withheld: Vec<_> =
             uploads.truth.keys().copied().filter(|it| !released.contains(it)).collect();
         withheld.sort_by_key(|cohort| (Reverse(uploads.truth[cohort][0] as u64), *cohort));
@@ -167,7 +167,7 @@ impl Report {
         let blank = |cohort: &CohortKey| Row { cohort: *cohort, values: vec![0; trial.job.columns()] };
         let blanks = label(&BTreeSet::from_iter(listed).into_iter().map(blank).collect::<Vec<_>>())?;
         let shown = labelled.rows.iter().chain(&labelled.totals).chain(blanks.every_row());
-        let keyed = shown.map(|row| Some((row.key()?, row)));
+        let keyed = shown.map(|row| Some((trial.row_of(row.key()?), row)));
         let mut keyed: Vec<_> = keyed.collect::<Option<_>>().context("a cohort has no name")?;
         if !labelled.is_ordered {
             keyed.sort_by_key(|(key, _)| *key);
@@ -182,7 +182,7 @@ impl Report {
             counts.map(|name| Column { name: name.clone(), heading: name.clone(), kind: Kind::Count });
         let measures = labelled.measures.iter().map(|it| Column {
             name: it.name.clone(),
-            heading: full_name(it),
+            heading: labelled.heading_of(it),
             kind: if it.formula.is_rate() { Kind::Rate } else { Kind::Measure },
         });
         let shares = Shares::of(trial, &uploads, &outcome, &labelled);
@@ -216,7 +216,10 @@ impl Report {
         }
         report.notes = words::notes(&report);
         report.notes.extend(Limit::of(&trial.job).iter().map(Limit::explanation));
-        report.spell_out_domains();
+        report.notes.extend(labelled.per_phone.then(|| front::api::PER_PHONE.into()));
+        if trial.job.is_opaque() {
+            report.spell_out_domains();
+        }
         report.date_as_in_file();
         // Only a count can say "at least".
         if labelled.caveats.contains(&Caveat::Bounded) && !labelled.measures.is_empty() {
@@ -242,7 +245,7 @@ impl Report {
     fn spell_out_domains(&mut self) {
         let Source::File { account, .. } = &self.source else { return };
         for cohort in &mut self.rows {
-            if let [Value::Name(name)] = &mut cohort.labels[..] {
+            if let [Value::Name(name), ..] = &mut cohort.labels[..] {
                 cohort.released_as =
                     account.long_domains.get(name).map(|whole| std::mem::replace(name, whole.clone()));
             }
@@ -277,9 +280,9 @@ impl Cohort {
         scale: f64,
         is_withheld: bool,
     ) -> Self {
-        let truth: Vec<_> = uploads.truth[&key].iter().map(|sum| (sum * scale).round()).collect();
+        let truth: Vec<_> = uploads.truth[&key].iter().map(|sum| sum * scale).collect();
         let counts = selected_counts(release)
-            .map(|at| ((Some(row.estimates[at].interval()), Some(truth[at])), row.estimates[at].at_least));
+            .map(|at| ((Some(row.estimates[at].interval()), Some(truth[at].round())), row.estimates[at].at_least));
         let exact: Vec<_> = truth.iter().map(|&value| Total { value, variance: 0.0, cap: 0.0 }).collect();
         let true_measure = |at: usize| {
             match &notes.measures[at].formula {
@@ -317,7 +320,7 @@ impl Cohort {
             labels: row.labels.clone(),
             released_as: None,
             is_withheld,
-            uploads: truth[0] as u64,
+            uploads: truth[0].round() as u64,
             beyond_bounds: row.beyond_bounds.filter(|_| !is_withheld),
             numbers,
         }
@@ -326,10 +329,10 @@ impl Cohort {
 
 impl Shares {
     fn of(trial: &TrialJob, uploads: &Uploads, outcome: &Outcome, labelled: &ReleaseReport) -> Self {
-        let (column, is_measure, places) = Self::subject(labelled, &Notes::of(&trial.job));
-        let total = |sums: &[f64]| places.iter().map(|at| sums[*at]).sum::<f64>();
+        let (column, is_measure, places) = Self::subject(labelled, trial, &Notes::of(&trial.job));
+        let total = |sums: &[f64]| places.iter().map(|at| sums[*at] * trial.unit(*at)).sum::<f64>();
         let truth = uploads.truth.iter().filter(|(cohort, _)| !trial.is_subtotal(**cohort));
-        let truth = truth.map(|(_, sums)| total(sums)).sum::<f64>();
+        let truth = truth.flat_map(|(_, sums)| places.iter().map(|at| sums[*at])).sum::<f64>();
         let released = outcome.before_noise.iter().filter(|(cohort, _)| !trial.is_subtotal(*cohort));
         let released = released.map(|(_, totals)| total(totals)).sum::<f64>();
         let (within_bounds, sent) = (total(&uploads.within_bounds), total(&uploads.sent));
@@ -347,25 +350,27 @@ impl Shares {
 
     /// What the shares are of: the first count that the job selects, or else the counts behind its first measure. `uploads` is
     /// the last resort, since a phone that draws one of its cohorts makes up for the others in every count but that.
-    fn subject(labelled: &ReleaseReport, notes: &Notes) -> (String, bool, Vec<usize>) {
+    fn subject(labelled: &ReleaseReport, trial: &TrialJob, notes: &Notes) -> (String, bool, Vec<usize>) {
         let count = |at: usize| (labelled.columns[at].name.clone(), false, vec![at]);
         let measure = || {
             let first = labelled.measures.first()?;
-            Some((first.name.clone(), true, counts_behind(&first.formula, notes)?))
+            Some((first.name.clone(), true, counts_behind(&first.formula, (trial, notes))?))
         };
         selected_counts(labelled).next().map(count).or_else(measure).unwrap_or_else(|| count(0))
     }
 }
 
 /// The places of the counts that together have all the rows from which `formula` is worked out, or its first operand is.
-fn counts_behind(formula: &Formula, notes: &Notes) -> Option<Vec<usize>> {
+fn counts_behind(formula: &Formula, (trial, notes): (&TrialJob, &Notes)) -> Option<Vec<usize>> {
     match formula {
         Formula::Ratio { denominator: at, .. } | Formula::Hourly { column: at, .. } => Some(vec![*at]),
+        // Those of a class are cumulative, and none has its last bucket.
+        Formula::Percentile { .. } if notes.classes.is_some() => Some(vec![trial.every_row()?]),
         Formula::Percentile { buckets, .. } => Some(buckets.clone()),
         Formula::Arithmetic(term) => term.nodes().into_iter().find_map(|operand| match operand {
             Term::Count(at @ 1..) => Some(vec![*at]),
             Term::Measure(name) => {
-                counts_behind(&notes.measures.iter().find(|it| it.name == *name)?.formula, notes)
+                counts_behind(&notes.measures.iter().find(|it| it.name == *name)?.formula, (trial, notes))
             }
             _ => None,
         }),

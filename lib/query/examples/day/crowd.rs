@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{Cell, CheckedJob, CohortKey, Counter};
+use protocol::{Cell, CheckedJob, CohortKey};
 use query::{Crowd, DrawnRow, Fleet, Schema};
 use question::{Expr, Question};
 use rand::{RngExt, SeedableRng};
@@ -66,12 +66,9 @@ fn count(
         sums.rows += rows;
         sums.rows_within_bounds += match &question.sample {
             Some(sample) => {
-                let counts =
-                    touched.cell.counts.iter().zip(&job.counters).filter(|(_, it)| !sample.is_narrow(it));
-                let kept = |(count, counter): (&u32, &Counter)| {
-                    query::mean_sent(*count, chance, counter.cap) / f64::from(*count)
-                };
-                rows as f64 * counts.filter(|(count, _)| **count > 0).map(kept).fold(1.0, f64::min)
+                let counters = (0..job.counters.len()).filter(|at| !sample.is_narrow(&job.counters[*at]));
+                let sent = counters.map(|at| query::mean_sent(job, sample, touched, chance, at));
+                rows as f64 * sent.filter(|it| it[1] > 0.0).map(|[kept, whole]| kept / whole).fold(1.0, f64::min)
             }
             None => sent.map_or(0.0, |_| most_rows.min(rows) as f64),
         };

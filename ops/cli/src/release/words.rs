@@ -116,7 +116,7 @@ impl FromStr for Comparison {
 /// The names of the numbers that a table shows. It leaves out the counters that are only parts of a measure.
 fn numbers(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let counts = report.columns.iter().filter(|column| !column.is_part).map(|column| column.name.clone());
-    counts.chain(report.measures.iter().map(full_name))
+    counts.chain(report.measures.iter().map(|it| report.heading_of(it)))
 }
 
 fn selected<'a>(report: &ReleaseReport, row: &'a LabelledRow) -> impl Iterator<Item = &'a Estimate> {
@@ -170,6 +170,7 @@ fn footer(report: &ReleaseReport) -> String {
             .chain(has(true).then(|| {
                 "The range of arithmetic holds every result that its operands' intervals allow.".into()
             }))
+            .chain(report.per_phone.then(|| front::api::PER_PHONE.into()))
             .chain(report.measures.iter().filter_map(hourly))
             .chain([coverage(report)])
             .chain(withheld(report));
@@ -259,14 +260,14 @@ pub fn limits(job: &Job) -> impl Iterator<Item = String> {
 /// Which truth the intervals are about, unless it is all the events of the phones that answered.
 fn own_bounds(job: &Job) -> Option<String> {
     let (question, notes) = (job.question.parse::<Question>().ok(), Notes::of(job));
-    if !notes.pairs.is_empty() {
+    if !notes.pairs.is_empty() || question.as_ref().is_some_and(Question::has_means) {
         return None;
     }
     let is_drawn = question.as_ref().is_some_and(|it| it.sample.is_some());
     let cohorts = job.max_cohorts as usize / question.as_ref().map_or(1, |question| question.levels(job));
     let counts = job.counters.iter().filter(|counter| !notes.parts.contains(&counter.name));
-    let caps: String =
-        counts.map(|counter| format!(", and at most {} to {}", counter.cap, counter.name)).collect();
+    let most = |it: &protocol::Counter| u64::from(it.cap).saturating_mul(question.as_ref().map_or(1, |of| of.unit_of(it)));
+    let caps: String = counts.map(|it| format!(", and at most {} to {}", most(it), it.name)).collect();
     let first_rows = |Measure { name, formula }: &Measure| {
         let column = match formula {
             Formula::Ratio { numerator, .. } => numerator,

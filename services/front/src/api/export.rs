@@ -46,7 +46,7 @@ impl Export {
         query: impl Into<ExportQuery>,
     ) -> Result<Self, Problem> {
         let (jobs, query) = (Vec::from_iter(jobs), query.into());
-        let is_known = |name: &String| jobs.iter().flat_map(|it| &it.dimensions).any(|it| it.column == *name);
+        let is_known = |name: &String| jobs.iter().flat_map(|it| dimensions(it)).any(|it| it.column == *name);
         if let Some(unknown) = query.by.iter().flatten().find(|name| !is_known(name)) {
             return Err(Problem::bad_request("bad_query", SumError::NoSuchColumn(unknown.clone())));
         }
@@ -66,7 +66,7 @@ impl Export {
             return Some(());
         }
         let kept = self.kept(job);
-        let release = match kept.len() == job.dimensions.len() {
+        let release = match kept.len() == release.dimensions.len() {
             true => release,
             false => sum(&[(job, &release)], &[], Some(&kept), Selection::default()).ok()?,
         };
@@ -87,7 +87,7 @@ impl Export {
                 Some((days::label(start.day()), sum(&releases, &not_out, Some(&kept), day).ok()?))
             };
             let mut days: BTreeMap<_, _> = all.slots.iter().step_by(24).filter_map(alone).collect();
-            let date = &job.dimensions[ByDay::of(job)?.dimension].column;
+            let date = &dimensions(job)[ByDay::of(job)?.dimension].column;
             let date = kept.iter().position(|it| it == date)?;
             for rows in all.rows.chunk_by(|one, next| one.labels[date] == next.labels[date]) {
                 let day = days.get_mut(&rows[0].labels[date])?;
@@ -102,10 +102,14 @@ impl Export {
     fn kept(&self, job: &Job) -> Vec<String> {
         let date = ByDay::of(job).map(|it| it.dimension);
         let is_kept =
-            |at, name| Some(at) == date || self.query.by.as_ref().is_none_or(|by| by.contains(name));
-        let kept = job.dimensions.iter().enumerate().filter(|(at, it)| is_kept(*at, &it.column));
-        kept.map(|(_, it)| it.column.clone()).collect()
+            |at, name: &String| Some(at) == date || self.query.by.as_ref().is_none_or(|by| by.contains(name));
+        let kept = dimensions(job).into_iter().enumerate().filter(|(at, it)| is_kept(*at, &it.column));
+        kept.map(|(_, it)| it.column).collect()
     }
+}
+
+fn dimensions(job: &Job) -> Vec<protocol::Dimension> {
+    question::Notes::of(job).shown_dimensions(job)
 }
 
 impl Table {

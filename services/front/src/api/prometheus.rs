@@ -27,7 +27,7 @@ const TAKEN_LABELS: [&str; 11] = [
     "severity",
 ];
 /// Each metric's name and help, in the order of the page.
-const METRICS: [(&str, &str); 30] = [
+const METRICS: [(&str, &str); 31] = [
     ("result", "A number of the job's newest release of that many hours."),
     ("result_low", "The lower end of its 95% interval."),
     ("result_high", "The upper end of its 95% interval."),
@@ -49,6 +49,7 @@ const METRICS: [(&str, &str); 30] = [
         "result_region_covered_seconds",
         "The time that the uploads of a cohort's region cover. A phone-day is 86,400.",
     ),
+    ("result_per_phone", "Is 1 if each phone counts once a day in the job's rates, averages and percentiles."),
     ("result_end_seconds", "When the hours that the release covers ended."),
     ("result_threshold", "Cohorts with fewer uploads than this, after noise, are withheld."),
     ("result_missed_slots", "Hours of the release in which phones did not answer the job."),
@@ -189,6 +190,7 @@ impl Samples {
             release,
             report.coverage.phone_days.map(|it| it.value * SECONDS_IN_A_DAY),
         );
+        self.add("result_per_phone", release, report.per_phone.then_some(1.0));
         self.add("result_answered_ratio", release, report.answered.into_iter().flat_map(with_ends));
         self.add("result_can_answer_ratio", release, report.can_answer.map(|share| share.value));
         for caveat in &report.caveats {

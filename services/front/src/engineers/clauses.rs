@@ -39,7 +39,8 @@ impl ReleaseReport {
         // Values that the schema has gained may be below those that the job lists.
         let is_listed =
             |it: &&Dimension| !self.caveats.contains(&Caveat::Unlisted { column: it.column.clone() });
-        let listed: Vec<_> = job.dimensions.iter().filter(is_listed).collect();
+        let dimensions = notes.shown_dimensions(job);
+        let listed: Vec<_> = dimensions.iter().filter(is_listed).collect();
         let mut ranked = Vec::new();
         for mut row in take(&mut self.rows).into_iter().chain(take(&mut self.totals)) {
             let count = |at: usize| row.estimates.get(at).copied().map(Estimate::interval);

@@ -4,7 +4,7 @@
 //! and every measuring release is a bound on that part. Hours that coverage does not measure go by the job's roll alone. See
 //! journal/the-share-of-a-region.md.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use protocol::Slots;
 use query::{Interval, Total, coverage::Census, days::MAX_DAYS_AGO, respondents::Demands};
@@ -183,8 +183,9 @@ impl Measurement {
         if absent.value <= SURE * absent.variance.sqrt() {
             return Some(Bounds::at(one));
         }
-        let (rolled, Demands { schema, domains, .. }) = (self.rolled(region), self.demands);
-        let without = day.most_without_schema(region, schema).filter(|_| !domains && least.value > 0.0);
+        let (rolled, schema) = (self.rolled(region), self.demands.schema);
+        let without = day.most_without_schema(region, schema);
+        let without = without.filter(|_| !self.demands.go_beyond_schema() && least.value > 0.0);
         let rest = |absent| minus(one, ratio(absent, own));
         // All of the fleet's absent may be in this region.
         let lower = [rest(absent)].into_iter().chain(without.map(rest));
@@ -206,15 +207,33 @@ impl Measurement {
         })
     }
 
-    /// The same of a `region` that only the roll counts: that `of_fleet`, with a lower end at which all of the absent are there.
+    /// The same of a `region` that coverage withholds or does not list, in a fleet that has this share. All that it does not list
+    /// are in its total and in none of its rows, so their absent are known together. Any one of them may have them all.
     fn share_by_roll(&self, region: &Value, of_fleet: Bounds) -> Option<Bounds> {
-        let Rolled { uploads, measured, .. } = self.rolled(Some(region));
-        let absent = minus(counted(self.coverage()?, None)?, self.answers.counts()[0]);
-        (measured > 0 && uploads.value > 0.0 && of_fleet.least.value < 1.0).then(|| {
-            let least = ratio(uploads, Total::sum([uploads, absent].into_iter()));
-            let least = smallest([least, of_fleet.least]);
-            Bounds { least, ..of_fleet }
-        })
+        let day = self.coverage().filter(|_| of_fleet.least.value < 1.0)?;
+        let own = Some(self.rolled(Some(region))).filter(|it| it.measured > 0 && it.uploads.value > 0.0);
+        let absent = minus(counted(day, None)?, self.answers.counts()[0]);
+        let with = |own: Total, absent: Total| ratio(own, Total::sum([own, absent].into_iter()));
+        if day.lists(region) {
+            return Some(Bounds { least: smallest([with(own?.uploads, absent), of_fleet.least]), ..of_fleet });
+        }
+        let one = exactly(1.0);
+        let Some(Rolled { uploads: own, unseen, .. }) = own else {
+            return Some(Bounds { least: exactly(0.0), most: one, ..of_fleet });
+        };
+        let regions = self.of_regions.iter().flat_map(|(_, roll)| roll.regions());
+        let others = BTreeSet::from_iter(regions.filter(|it| *it != region && !day.lists(it)));
+        let answered = Total::sum(others.iter().map(|it| self.rolled(Some(it)).uploads).chain([own]));
+        let [fewest, all] = day.unlisted()?;
+        let at_most = |absent: Total| Total { value: absent.value.max(0.0), ..absent };
+        // Its own noise is in the last ratio twice over, which errs on the wide side.
+        let least = greatest([with(own, at_most(absent)), with(own, at_most(minus(all, answered)))]);
+        let most = match others.is_empty() && fewest.value > 0.0 {
+            true => smallest([ratio(Total::sum([own, unseen].into_iter()), fewest), one]),
+            false => one,
+        };
+        let likely = (answered.value / all.value.max(1.0)).min(most.value).max(least.value).min(1.0);
+        Some(Bounds { least, likely, most: Total { value: most.value.max(likely), ..most } })
     }
 
     fn rolled(&self, region: Option<&Value>) -> Rolled {

@@ -106,7 +106,7 @@ impl<'a> Instalments<'a> {
             by_day,
             region,
             has_all_phones: tested.all(|it| region.is_some() && it == coverage::REGION)
-                && job.dimensions.len() == 1 + region.iter().len(),
+                && question.dimensions(job).count() == 1 + region.iter().len(),
             weight: if question.sample.is_some() { MAX_DAYS_AGO.into() } else { 1.0 },
             releases: releases
                 .filter(|it| it.was_asked() || is_answered(it))

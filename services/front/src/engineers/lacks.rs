@@ -149,7 +149,7 @@ impl ReleaseReport {
         row.partial |= row
             .answered
             .zip(self.answered)
-            .is_some_and(|(own, fleet)| is_partial(fleet) && own.high <= fleet.high && own.low < fleet.low);
+            .is_some_and(|(own, fleet)| is_partial(fleet) && (own.value < fleet.low || own.high <= fleet.high && own.low < fleet.low));
         let is_low = row.lacks.iter().any(|it| *it != Lack::Events);
         row.estimates.iter_mut().for_each(|count| count.at_least |= is_low);
     }

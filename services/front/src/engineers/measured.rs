@@ -96,7 +96,7 @@ impl Asked {
 
     /// Whether `job` is a roll of the very phones that answer, but for any with an older SDK.
     pub fn is_met_by(self, job: &Job) -> bool {
-        Demands::of_roll(job) == Some(Demands { newer_sdk: true, ..self.demands })
+        Demands::of_roll(job) == Some(self.demands.of_their_roll())
     }
 
     /// Whether a measuring `job` counts in `slots` the phones that answer with wiped meters. Those skip a long one for good.
@@ -160,15 +160,15 @@ impl Reading<'_> {
             Some(day) => self.of_period(day, since, unknown).lent_to(rest),
             None => unknown(rest),
         });
-        let Demands { newer_sdk, domains, .. } = self.asked.demands;
+        let Demands { edition, domains, .. } = self.asked.demands;
         let has_census = part.census().is_some_and(|it| it.census(self.releases).is_some());
         let doubts = [
             (Caveat::DomainsOff, domains),
             (Caveat::WipedMeters, since.is_some() && self.wiped.is_none()),
-            (Caveat::OlderSdks, newer_sdk && !has_census),
+            (Caveat::OlderSdks, edition > if has_census { Demands::OF_COVERAGE.edition } else { 1 }),
         ];
         let mut doubts = Vec::from_iter(doubts.into_iter().filter(|it| it.1).map(|it| it.0));
-        if doubts.is_empty() && (newer_sdk || self.asked.follows_older) {
+        if doubts.is_empty() && (edition > 1 || self.asked.follows_older) {
             doubts.push(Caveat::Unmeasured);
         }
         answers.doubting(doubts)
@@ -185,8 +185,8 @@ impl Reading<'_> {
             slots,
             answers: self.answers(part),
             demands,
-            // A roll for domains lacks many phones for another reason, so there it takes a sign that older apps exist.
-            may_lag: demands.schema > 0 && (follows_older || !demands.domains),
+            // A roll for domains or for a later SDK lacks many phones for that reason, so there it takes a sign that older apps exist.
+            may_lag: demands.schema > 0 && (follows_older || !demands.go_beyond_schema()),
             day: part.census().filter(|it| it.entry.slots.covers(slots)).and_then(read).map(|it| it.1),
             of_fleet: own(&part.own.rolls),
             of_regions: own(&part.regions),
@@ -221,7 +221,7 @@ impl Reading<'_> {
         let (release, scheduled) = (source.among(self.releases)?, job.scheduled(slots)?);
         let (demands, threshold) = (self.asked.demands, scheduled.calibration.threshold as f64);
         // Phones with an older SDK skip every measuring job.
-        let misses_none = demands.newer_sdk && self.asked.has_wiped_phones_in(job, slots);
+        let misses_none = demands.edition > 1 && self.asked.has_wiped_phones_in(job, slots);
         let (least, most) = if let Some(counts) = BySchema::of(job, release) {
             let (enough, older) = (counts.within(demands.schema..), counts.within(..demands.schema));
             let others = Total { value: check_ins as f64 - older.value, ..older };
@@ -233,7 +233,7 @@ impl Reading<'_> {
                 Some((all, _)) if own.include(demands) => (Some(all), all),
                 Some((all, census)) => {
                     let without =
-                        census.most_without_schema(None, demands.schema).filter(|_| !demands.domains);
+                        census.most_without_schema(None, demands.schema).filter(|_| !demands.go_beyond_schema());
                     (without.map(|it| minus(all, it)), all)
                 }
                 None if is_ample(&scheduled, check_ins) => {

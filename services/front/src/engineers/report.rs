@@ -1,19 +1,27 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use protocol::{CheckedJob, CohortKey, Day, Dimension, Domain, Hash, Job, Release, Row, Scheduled};
+use protocol::{CheckedJob, CohortKey, Day, Dimension, Domain, Hash, Job, Release, Row};
 use query::{
-    Caveat, Estimated, Estimator, Interval, Total, Z_95, coverage,
+    ByClass, Caveat, Estimated, Estimator, Interval, Total, Z_95, coverage,
     days::{self, ByDay},
 };
-use question::{CHECK_INS, Formula, Measure, Notes, OTHER, Question, Term, Value, domain_name};
+use question::{CHECK_INS, Formula, Measure, Notes, OTHER, Question, Term, Value};
 
-use super::lacks::{Exposure, Regions};
+use super::{
+    lacks::{Exposure, Regions},
+    noisy::{Noisy, Reader},
+};
 use crate::api::{Column, Context, Denominator, Estimate, LabelledRow, Lack, Per, ReleaseReport};
 
 /// The numbers of a labelled row. First come the release's own columns, with an estimate in place of each wide total.
 /// Then come those wide totals, as they were released.
 pub(crate) struct Columns {
     pub names: Vec<String>,
+    /// What a row's labels are.
+    pub dimensions: Vec<Dimension>,
+    /// For each of the release's columns, how much a 1 in it stands for.
+    pub(super) units: Vec<u64>,
+    question: Option<Question>,
     /// How many cohorts an upload may name, subtotals aside.
     pub cohorts_of_an_upload: u32,
     /// The dimension that holds the region.
@@ -60,9 +68,13 @@ pub fn label_rows(
     if release.job != job.id() || !fits(&release.rows) || !fits(shown) {
         return None;
     }
-    columns.note_others(job, release.rows.iter().filter_map(|row| row.cohort.number()));
-    let level_and_totals = |row: &Row| (columns.level(job, row.cohort), noisy(job, &scheduled, &row.values));
-    let estimator = Estimator::new(job, release.rows.iter().map(level_and_totals));
+    columns.note_others(job, release.rows.iter().map(|row| row.cohort));
+    let (reader, check_ins) = (Reader { job, columns: &columns, scheduled: &scheduled }, coverage.check_ins);
+    let released = || {
+        let rows = reader.rows(&release.rows, &release.rows, check_ins);
+        rows.map(|it| (columns.level(job, it.cohort), it.totals))
+    };
+    let estimator = Estimator::new(job, released());
     let mut report = ReleaseReport {
         job: release.job,
         slots: release.slots,
@@ -72,8 +84,9 @@ pub fn label_rows(
         answered: None,
         can_answer: None,
         per: Per::of(job),
+        per_phone: columns.is_per_phone(),
         numbers,
-        dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
+        dimensions: columns.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
         columns: columns.described(&scheduled.calibration.variances),
         threshold: scheduled.calibration.threshold,
         measures: Vec::new(),
@@ -84,18 +97,18 @@ pub fn label_rows(
         left_out: Vec::new(),
     };
     if columns.has_every_answer && !columns.is_bounded[0] && hours_missed == 0 {
-        let uploads = release.rows.iter().map(level_and_totals).map(|(level, totals)| (level, totals[0]));
+        let uploads = released().map(|(level, totals)| (level, totals[0]));
         report.count_own_answers(job, &columns, &Vec::from_iter(uploads));
     }
     report.set_shares(job, can_answer);
     let mut regions = Regions::default();
-    for row in shown {
+    for Noisy { cohort, totals, by_class } in reader.rows(shown, &release.rows, check_ins) {
         // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
-        let Some(labels) = labels(job, domains, row.cohort, &columns) else { continue };
-        let (level, totals) = level_and_totals(row);
-        let cohort = row.cohort.number().filter(|_| !job.is_opaque());
-        let mut row =
-            LabelledRow { cohort, ..columns.row(&estimator.row(level, &totals), &totals, labels, &report) };
+        let Some(labels) = labels(job, domains, cohort, &columns) else { continue };
+        let level = columns.level(job, cohort);
+        let mut row = columns.row(&estimator.row(level, &totals), (&totals, by_class), labels, &report);
+        row.cohort = cohort.number().filter(|_| !job.is_opaque());
+        row.key_beside = (job.is_opaque() && row.labels.len() > 1).then_some(cohort);
         let region = columns.region.and_then(|at| row.labels.get(at).cloned());
         let (mut phone_days, answered) = regions.get(&report.coverage, region.as_ref());
         if let Some(by_day) = columns.by_day {
@@ -120,23 +133,10 @@ pub fn label_rows(
         report.finish(&mut row, &columns, exposure, &lacks);
         if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
     }
-    let withheld = || columns.cohorts(job, 0..job.dimensions.len()) - report.rows.len() as u64;
+    let withheld = || columns.cohorts(0..columns.dimensions.len()) - report.rows.len() as u64;
     report.withheld = (!job.is_opaque()).then(withheld);
     report.apply(job, &columns.notes, |_, _| None);
     Some(report)
-}
-
-/// A released row's `values`, with their noise.
-pub(super) fn noisy(job: &Job, scheduled: &Scheduled<'_>, values: &[i64]) -> Vec<Total> {
-    let caps = [1].into_iter().chain(job.counters.iter().map(|counter| counter.cap));
-    (values.iter().zip(&scheduled.calibration.variances).zip(caps))
-        .map(|((&value, &variance), cap)| Total {
-            value: value as f64,
-            variance: variance as f64,
-            // A phone uploads on each day, and may answer alike on all of them.
-            cap: f64::from(cap) * f64::from(scheduled.slots.days_touched()),
-        })
-        .collect()
 }
 
 impl Columns {
@@ -151,18 +151,33 @@ impl Columns {
             }
             names.push(name);
         }
+        let unit = |counter| question.as_ref().map_or(1, |it| it.unit_of(counter));
         Self {
             names,
+            dimensions: notes.shown_dimensions(job),
+            units: [1].into_iter().chain(job.counters.iter().map(unit)).collect(),
             region: question.as_ref().and_then(|it| it.dimension_of(job, coverage::REGION)),
             by_day: ByDay::of(job),
-            has_every_answer: question.as_ref().is_some_and(|it| it.from == CHECK_INS && it.filter.is_none()),
+            has_every_answer: question.as_ref().is_some_and(|it| it.from == CHECK_INS && it.filter.is_none())
+                && notes.classes.is_none(),
             cohorts_of_an_upload: job.max_cohorts / question.as_ref().map_or(1, |it| it.levels(job) as u32),
             sources: (0..job.columns()).chain(notes.pairs.iter().map(|pair| pair.wide)).collect(),
             is_bounded: Caveat::bounded_columns(job),
-            rollup: question.is_some_and(|it| it.rollup),
+            rollup: question.as_ref().is_some_and(|it| it.rollup),
+            question,
             notes,
             with_others: Vec::new(),
         }
+    }
+
+    /// Whether each phone counts once a day in its measures, however many rows it has.
+    pub fn is_per_phone(&self) -> bool {
+        self.question.as_ref().is_some_and(Question::has_means)
+    }
+
+    /// How many of a raw release's cohorts make one row, if its percentiles are in classes.
+    pub(super) fn classes(&self) -> Option<u64> {
+        self.notes.classes.as_ref().map(|it| it.positions())
     }
 
     /// Whether the number at this place is there only for others, and was not selected itself.
@@ -194,7 +209,7 @@ impl Columns {
     pub(super) fn row(
         &self,
         estimated: &Estimated,
-        totals: &[Total],
+        (totals, by_class): (&[Total], Option<ByClass>),
         labels: Vec<Value>,
         report: &ReleaseReport,
     ) -> LabelledRow {
@@ -204,17 +219,24 @@ impl Columns {
             low: low.floor() as i64,
             high: high.ceil() as i64,
             at_least: self.is_bounded[self.sources[at]]
-                || self.is_paired(at) && estimated.beyond_bounds.is_some(),
+                || self.is_paired(at) && estimated.beyond_bounds.is_some()
+                || by_class.as_ref().is_some_and(|it| it.withheld() > 0.0),
         };
         let phones = query::phones_behind(report.coverage.check_ins, report.slots);
         let measure = |Measure { formula, .. }: &Measure| {
             let scale = if matches!(formula, Formula::Hourly { .. }) { 1000.0 / phones } else { 1.0 };
             let is_known = !(report.coverage.is_after_outage()
                 && query::rests_on_backlog(formula, report.slots, &labels));
-            Some(estimated.measure(formula, report.slots, &labels).filter(|_| is_known)?.scaled(scale))
+            let found = estimated.measure(formula, report.slots, &labels);
+            let found = match by_class.as_ref().zip(self.notes.classes.as_ref()) {
+                Some((by_class, classes)) => by_class.measure(formula, classes, totals, found),
+                None => found,
+            };
+            Some(found.filter(|_| is_known)?.scaled(scale))
         };
         let mut row = LabelledRow {
             cohort: None,
+            key_beside: None,
             estimates: estimated
                 .counts
                 .iter()
@@ -229,6 +251,7 @@ impl Columns {
             cohorts_withheld: None,
             beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
             labels,
+            by_class,
             partial: false,
             answered: None,
             phone_days: None,
@@ -246,30 +269,45 @@ impl Columns {
     /// The values from which `row` was made.
     pub(super) fn as_released(&self, row: &LabelledRow) -> Vec<i64> {
         let mut values = vec![0; self.is_bounded.len()];
-        self.sources.iter().zip(&row.estimates).for_each(|(source, it)| values[*source] = it.value);
+        for (source, estimate) in self.sources.iter().zip(&row.estimates) {
+            values[*source] = (estimate.value as f64 / self.units[*source] as f64).round() as i64;
+        }
         values
     }
 
     /// How many combinations of values these `dimensions` of the job have. In a healthy fleet [`OTHER`] is empty, and so always
     /// withheld. So it is one of a dimension's values only once a row has been [seen](Self::note_others) to have it.
-    pub(super) fn cohorts(&self, job: &Job, dimensions: impl Iterator<Item = usize>) -> u64 {
+    pub(super) fn cohorts(&self, dimensions: impl Iterator<Item = usize>) -> u64 {
         dimensions
             .map(|at| {
-                self.notes.listed(&job.dimensions[at], self.rollup)
-                    + u64::from(self.with_others.contains(&at))
+                self.notes.listed(&self.dimensions[at], self.rollup).saturating_add(self.with_others.contains(&at).into())
             })
             .fold(1, u64::saturating_mul)
     }
 
     /// Notes the dimensions in which some of these released `cohorts` is [`OTHER`].
-    pub(super) fn note_others(&mut self, job: &CheckedJob, cohorts: impl Iterator<Item = u64>) {
-        for positions in cohorts.take_while(|_| !self.notes.others.is_empty()).map(|it| job.positions(it)) {
-            for (at, (dimension, position)) in job.dimensions.iter().zip(positions).enumerate() {
+    pub(super) fn note_others(&mut self, job: &CheckedJob, cohorts: impl Iterator<Item = CohortKey>) {
+        for cohort in cohorts.take_while(|_| !self.notes.others.is_empty()) {
+            let Some((_, positions)) = self.positions(job, cohort) else { continue };
+            for (at, (dimension, position)) in self.dimensions.iter().zip(positions).enumerate() {
                 if self.is_other(dimension, position) && !self.with_others.contains(&at) {
                     self.with_others.push(at);
                 }
             }
         }
+    }
+
+    /// The domain that `cohort` spells, if its job groups by one, and its position in each dimension. `None` if no honest phone
+    /// names it.
+    fn positions(&self, job: &CheckedJob, cohort: CohortKey) -> Option<(Option<String>, Vec<u64>)> {
+        if !job.is_opaque() {
+            return Some((None, job.positions(cohort.number()?)));
+        }
+        let (domain, beside) = match &self.question {
+            Some(question) => question.unpack(cohort)?,
+            None => (question::domain_name::unpack(cohort)?, Vec::new()),
+        };
+        Some((Some(domain), [vec![0], beside].concat()))
     }
 
     /// Whether one of a row's `labels`, each with its dimension, is [`OTHER`]. Earlier SDKs send nothing there.
@@ -299,7 +337,7 @@ impl Columns {
     fn described(&self, variances: &[u64]) -> Vec<Column> {
         let column = |(at, name): (usize, &String)| Column {
             name: name.clone(),
-            standard_deviation: (variances[self.sources[at]] as f64).sqrt(),
+            standard_deviation: (variances[self.sources[at]] as f64).sqrt() * self.units[self.sources[at]] as f64,
             is_part: self.is_part(at),
         };
         self.names.iter().enumerate().map(column).collect()
@@ -331,7 +369,7 @@ impl ReleaseReport {
             Some(all) => (all, None),
             None => {
                 let withheld =
-                    columns.cohorts(job, 0..job.dimensions.len()).saturating_sub(at(0).count() as u64);
+                    columns.cohorts(0..job.dimensions.len()).saturating_sub(at(0).count() as u64);
                 let each = self.threshold as f64 + Z_95 * self.columns[0].standard_deviation;
                 (Total::sum(at(0)), Some(withheld as f64 * each))
             }
@@ -343,7 +381,7 @@ impl ReleaseReport {
     fn set_shares(&mut self, job: &Job, measured: Option<Interval>) {
         self.set_answered();
         self.can_answer = if coverage::needs_newer_sdk(job) { measured } else { Some(coverage::ALL) };
-        if self.caveats.contains(&Caveat::DomainsOff) {
+        if self.caveats.contains(&Caveat::DomainsOff) || coverage::edition(job) > 2 {
             self.can_answer = None;
         }
         let is_hourly = |it: &Measure| matches!(it.formula, Formula::Hourly { .. });
@@ -365,10 +403,10 @@ impl ReleaseReport {
 
 /// A cohort's value in each dimension that is not rolled up. `None` if no honest phone names the cohort.
 fn labels(job: &CheckedJob, domains: &[Domain], cohort: CohortKey, columns: &Columns) -> Option<Vec<Value>> {
-    if job.is_opaque() {
-        return Some(vec![Value::Name(domain_name::unpack(cohort)?)]);
-    }
-    let mut places: Vec<_> = domains.iter().zip(job.positions(cohort.number()?)).collect();
+    let (spelt, positions) = columns.positions(job, cohort)?;
+    // A job's own may have a list that was fetched.
+    let all = columns.dimensions.iter().enumerate().map(|(at, it)| domains.get(at).unwrap_or(&it.domain));
+    let mut places: Vec<_> = all.zip(positions).collect();
     let is_rolled_up = |(domain, at): &(&Domain, u64)| columns.rollup && at + 1 == domain.size();
     while places.last().is_some_and(is_rolled_up) {
         places.pop();
@@ -376,9 +414,10 @@ fn labels(job: &CheckedJob, domains: &[Domain], cohort: CohortKey, columns: &Col
     let label = |(place, dimension): (&(&Domain, u64), &Dimension)| match columns.is_other(dimension, place.1)
     {
         true => Some(Value::Name(OTHER.into())),
+        false if dimension.domain == Domain::Opaque => spelt.clone().map(Value::Name),
         false => value_at(place.0, place.1).filter(|_| !is_rolled_up(place)),
     };
-    places.iter().zip(&job.dimensions).map(label).collect()
+    places.iter().zip(&columns.dimensions).map(label).collect()
 }
 
 fn value_at(domain: &Domain, position: u64) -> Option<Value> {

@@ -67,12 +67,12 @@ impl Sources {
     pub fn of_rolls(catalog: &Catalog, slots: Slots, asked: Asked) -> Self {
         let demands = asked.demands;
         Self::of_best(catalog, slots, asked, |job| {
-            let by_schema = !demands.domains
+            let by_schema = !demands.go_beyond_schema()
                 && respondents::tells_apart(job, (demands.schema > 0).then_some(demands.schema));
             let is_roll =
                 Demands::of_roll(job).is_some_and(|it| it.include(demands)) && rolls::has_total(job);
             let fit = (
-                asked.is_met_by(job) && demands.newer_sdk,
+                asked.is_met_by(job) && demands.edition > 1,
                 by_schema,
                 coverage::is_by_region(job) == asked.is_by_region,
             );

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use protocol::{CheckedJob, Day, Job, Slots};
 use query::{
-    Caveat, Estimator, Interval, Total,
+    ByClass, Caveat, Estimator, Interval, Total,
     days::{ByDay, MAX_DAYS_AGO},
 };
 use question::{Formula, Notes, Term, Value};
@@ -17,7 +17,8 @@ use super::{
     gaps::{Gaps, spanning},
     instalments::{Completion, Instalments},
     lacks::{Exposure, Regions},
-    report::{Columns, noisy},
+    noisy::Reader,
+    report::Columns,
 };
 use crate::api::{
     Coverage, LabelledRow, Lack, Per, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
@@ -42,6 +43,7 @@ pub enum SumError {
 /// The totals of the rows that have some labels.
 struct Sum<'a> {
     totals: Vec<Total>,
+    by_class: Option<ByClass>,
     /// Each with the first day of its release.
     rows: Vec<(Day, &'a LabelledRow)>,
     /// The first row's, which keeps the sums in the job's order.
@@ -70,7 +72,7 @@ pub fn sum(
     let is_kept = |name: &String| by.is_none_or(|names| names.contains(name));
     let kept: Vec<_> = (0..first.dimensions.len()).filter(|at| is_kept(&first.dimensions[*at])).collect();
     let mut columns = Columns::of(job).keeping(&kept);
-    columns.note_others(job, releases.iter().flat_map(|(_, it)| it.every_row()).filter_map(|row| row.cohort));
+    columns.note_others(job, releases.iter().flat_map(|(_, it)| it.every_row()).filter_map(LabelledRow::key));
     let adding = Adding { job, columns: &columns, kept: &kept };
     let mut report = adding.report(releases, not_out, selection).ok_or(SumError::Nothing)?;
     if report.every_row().any(|row| row.lacks.contains(&Lack::Cohorts)) {
@@ -235,9 +237,9 @@ impl Adding<'_> {
     ) {
         let &Self { job, columns, kept } = self;
         // Subtotals have the withheld cohorts too, so the sum is of those that roll up as much as it allows.
-        let depth = if columns.rollup { kept.last().map_or(0, |at| at + 1) } else { job.dimensions.len() };
+        let depth = if columns.rollup { kept.last().map_or(0, |at| at + 1) } else { columns.dimensions.len() };
         let summed = (0..depth).filter(|at| !kept.contains(at));
-        let keeps_all = kept.len() == job.dimensions.len();
+        let keeps_all = kept.len() == columns.dimensions.len();
         let is_wanted = |row: &LabelledRow| {
             (keeps_all || row.labels.len() == depth) && days.is_none_or(|it| it.wants(row))
         };
@@ -248,7 +250,7 @@ impl Adding<'_> {
         sums.sort_by_key(|(_, sum)| sum.cohort);
 
         let is_unlisted = |at: usize| {
-            report.caveats.contains(&Caveat::Unlisted { column: job.dimensions[at].column.clone() })
+            report.caveats.contains(&Caveat::Unlisted { column: columns.dimensions[at].column.clone() })
         };
         let lacks_values = summed.clone().any(|at| is_unlisted(at) || columns.with_others.contains(&at));
         let lacks_hours = days.is_none() && (report.hours_missed > 0 || has_gaps);
@@ -265,8 +267,8 @@ impl Adding<'_> {
             let level = level(&labels);
             let beyond_bounds =
                 sum.rows.iter().filter_map(|it| it.1.beyond_bounds).fold(0, u64::saturating_add);
-            let mut row =
-                columns.row(&estimator.sum(level, &sum.totals, beyond_bounds), &sum.totals, labels, report);
+            let estimated = estimator.sum(level, &sum.totals, beyond_bounds);
+            let mut row = columns.row(&estimated, (&sum.totals, sum.by_class), labels, report);
             row.cohort = sum.cohort.filter(|_| keeps_all && days.is_none());
             if has_gaps {
                 columns.drop_hourly(&mut row);
@@ -306,7 +308,7 @@ impl Adding<'_> {
         let (dates, others): (Vec<_>, Vec<_>) =
             dimensions.partition(|at| self.columns.by_day.is_some_and(|it| it.dimension == *at));
         let days = period.days_touched().pow(dates.len() as u32);
-        self.columns.cohorts(self.job, others.into_iter()).saturating_mul(days.into())
+        self.columns.cohorts(others.into_iter()).saturating_mul(days.into())
     }
 }
 
@@ -336,9 +338,11 @@ fn add_up<'a>(
         let Some(scheduled) = job.scheduled(report.slots) else { continue };
         for row in report.every_row().filter(|row| is_wanted(row)) {
             let labels = kept.iter().filter_map(|at| row.labels.get(*at).cloned()).collect();
-            let totals = noisy(job, &scheduled, &columns.as_released(row));
+            let released = || Reader { job, columns, scheduled: &scheduled }.totals(&columns.as_released(row));
+            let totals = row.by_class.as_ref().map_or_else(released, ByClass::totals);
             let none = || Sum {
                 totals: vec![Total::sum([].into_iter()); totals.len()],
+                by_class: None,
                 rows: Vec::new(),
                 cohort: row.cohort,
             };
@@ -347,6 +351,10 @@ fn add_up<'a>(
                 .iter_mut()
                 .zip(&totals)
                 .for_each(|(sum, more)| *sum = Total::sum([*sum, *more].into_iter()));
+            match (&mut sum.by_class, &row.by_class) {
+                (Some(sum), Some(more)) => sum.add(more),
+                (first, more) => first.clone_from(more),
+            }
             sum.rows.push((report.slots.start.day(), row));
         }
     }
@@ -358,8 +366,8 @@ fn add_up<'a>(
     for sum in sums.values_mut() {
         sum.totals
             .iter_mut()
-            .zip(caps())
-            .for_each(|(total, cap)| total.cap = total.cap.min(most * f64::from(cap)));
+            .zip(caps().zip(&columns.units))
+            .for_each(|(total, (cap, unit))| total.cap = total.cap.min(most * f64::from(cap) * *unit as f64));
     }
     sums
 }
@@ -367,8 +375,8 @@ fn add_up<'a>(
 /// As the terms of a job that renews itself do.
 pub(crate) fn asks_the_same(one: &Job, other: &Job) -> bool {
     let notes = |job| {
-        let Notes { measures, derived, parts, pairs, .. } = Notes::of(job);
-        (measures, derived, parts, pairs)
+        let Notes { measures, derived, parts, pairs, classes, .. } = Notes::of(job);
+        (measures, derived, parts, pairs, classes)
     };
     (&one.question, &one.dimensions, &one.counters, one.max_cohorts)
         == (&other.question, &other.dimensions, &other.counters, other.max_cohorts)

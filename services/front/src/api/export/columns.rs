@@ -29,6 +29,8 @@ pub(super) enum Source {
     Partial,
     Limits,
     Headline,
+    /// 1, in a job whose rates, averages and percentiles are per phone.
+    PerPhone,
     Dimension {
         name: String,
         kind: Kind,
@@ -119,7 +121,7 @@ impl Layout {
         let rated =
             || selected().filter(|at| *at > 0 || columns.names.len() == 1).map(|at| &columns.names[at]);
         let measures = || measures.iter().enumerate();
-        let dimensions = job.dimensions.iter().enumerate().filter(|(_, it)| kept.contains(&it.column));
+        let dimensions = columns.dimensions.iter().enumerate().filter(|(_, it)| kept.contains(&it.column));
         let dimension = |(at, dimension): (usize, &protocol::Dimension)| {
             let is_date = columns.by_day.is_some_and(|it| it.dimension == at);
             let is_integer = matches!(dimension.domain, Domain::Range { .. }) && !is_date;
@@ -151,7 +153,7 @@ impl Layout {
             established.extend(number(measure.name.clone(), Number::Measure, at, &[Part::AtLeast]));
         }
 
-        let has_region = columns.region.is_some_and(|at| kept.contains(&job.dimensions[at].column));
+        let has_region = columns.region.is_some_and(|at| kept.contains(&columns.dimensions[at].column));
         let per = Per::of(job).in_rows(has_region);
         let mut added = Vec::new();
         for (at, name) in rated().enumerate() {
@@ -165,6 +167,7 @@ impl Layout {
         }
         added.extend(number("answered".into(), Number::Answered, 0, WITH_INTERVAL));
         added.extend([Source::Partial, Source::Limits, Source::Headline].map(|it| (it, 0)));
+        added.extend(columns.is_per_phone().then_some((Source::PerPhone, 0)));
         Self { established, added }
     }
 }
@@ -217,6 +220,7 @@ impl<'a> Cells<'a> {
             Source::Denominator => self.denominator.clone(),
             Source::Base => Cell::Real(row.base?.value),
             Source::Partial => flag(row.partial),
+            Source::PerPhone => flag(release.per_phone),
             Source::Limits => self.limits.clone(),
             Source::Headline => self.headline.clone(),
             Source::Dimension { kind, .. } => match row.labels.get(*at)? {
@@ -281,6 +285,7 @@ impl Source {
             Self::Partial => "partial".into(),
             Self::Limits => "limits".into(),
             Self::Headline => "headline".into(),
+            Self::PerPhone => "per_phone".into(),
             Self::Dimension { name, .. } => name.clone(),
             Self::Number { name, part, .. } => match part {
                 Part::Value => name.clone(),
@@ -299,6 +304,7 @@ impl Source {
             | Self::HoursMissed
             | Self::CheckIns
             | Self::Partial
+            | Self::PerPhone
             | Self::Number { part: Part::AtLeast, .. }
             | Self::Number { of: Number::Uploads | Number::Count, .. } => Kind::Integer,
             Self::Dimension { kind, .. } => *kind,

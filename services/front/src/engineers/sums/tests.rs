@@ -177,7 +177,7 @@ impl Jobs {
                 ..Sources::default()
             }
         };
-        let total = self.1.iter().find(|it| rolls::has_total(it) && demands.newer_sdk);
+        let total = self.1.iter().find(|it| rolls::has_total(it) && demands.edition > 1);
         let (census, is_own) =
             (source(measuring, measured.0.slots(), measured.1), measured.0.slots() == slots);
         let part = Part {

@@ -217,6 +217,28 @@ fn the_absent_may_all_be_in_a_region_that_coverage_does_not_list() {
 }
 
 #[test]
+fn a_region_that_coverage_does_not_list_has_its_own_share_and_mark() {
+    let absent = |region| Crowd { has_old_app: true, ..crowd(region, 40_000) };
+    let jobs = after_growth(BY_UPLOAD, "", 2);
+    for (absent, truth) in [(absent(2), 0.5), (absent(0), 1.0)] {
+        let fleet = [crowd(0, 120_000), crowd(2, 40_000), absent];
+        let own = |seed| row(&one_day(&jobs, &fleet, seed), 2).clone();
+        let share = mean(|seed| own(seed).answered.unwrap().value);
+        let held = mean(|seed| has(own(seed).answered.unwrap(), truth).into());
+        assert!((share - truth).abs() < 0.03 && held > 0.8, "{share} for {truth}, and {held} hold");
+        assert_eq!(mean(|seed| own(seed).partial.into()), f64::from(truth < 1.0));
+    }
+}
+
+#[test]
+fn a_new_region_that_the_roll_withholds_has_lower_bounds() {
+    let few = Crowd { warned: 1000, ..crowd(2, 1000) };
+    let fleet = [CALM, few, Crowd { has_old_app: true, ..crowd(2, 30_000) }];
+    let report = one_day(&after_growth(BY_UPLOAD, "", 2), &fleet, 0);
+    assert!(row(&report, 2).estimates[1].at_least, "{:?}", row(&report, 2));
+}
+
+#[test]
 fn a_region_that_coverage_does_not_list_has_its_rate() {
     for what in [BY_UPLOAD, BY_DAY] {
         let (jobs, fleet) = (after_growth(what, "", 2), [crowd(0, 48_000), crowd(2, 24_000)]);
