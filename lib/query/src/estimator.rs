@@ -271,9 +271,10 @@ impl Sampled {
         let pair @ &Pair { narrow, wide, .. } = &self.pairs[at];
         let pooled =
             pool.and_then(|pool| Some(pool.ratios[at]?.estimate(self.narrow(pair, row, pool), row[wide])));
-        // No truth is under its narrow total, however unlucky the wide one is.
+        // No truth is under its narrow total, however unlucky the wide one is. A floor at that total itself would bias the
+        // estimates of cohorts that no cap cuts: see journal/a-floor-under-estimates.md.
         let total = pooled.unwrap_or(row[wide]);
-        let total = Total { value: total.value.max(row[narrow].value), ..total };
+        let total = Total { value: total.value.max(row[narrow].interval().low), ..total };
         let (within, beyond) = (row[narrow].value.max(0.0), (total.value - row[narrow].value).max(0.0));
         let clumped = self.caps[narrow] * within + self.caps[wide] / 2.0 * beyond;
         Total { cap: (clumped / total.value.max(1.0)).min(self.caps[wide]), ..total }

@@ -107,7 +107,7 @@ mod tests {
 
     #[test]
     fn a_difference_of_percentiles_holds_wherever_they_lie_in_their_buckets() {
-        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) \
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, per = 'row') \
                    platform, PERCENTILE_CONT(app_version, 0.5) FROM check_ins GROUP BY 1";
         let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
         let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());

@@ -18,6 +18,7 @@ use crate::api::{
 };
 
 mod fleets;
+mod forms;
 mod others;
 mod regions;
 mod shares;
@@ -42,6 +43,8 @@ struct Crowd {
     delay: u32,
     /// Otherwise they skip every job that has a sample, as version 0.1 does.
     can_answer: bool,
+    /// Of questions. They skip a job of a later one.
+    edition: u32,
     /// Their app has an older schema, so they answer only the job that measures coverage.
     has_old_app: bool,
     /// Otherwise its schema is larger than the job's by so much.
@@ -60,6 +63,7 @@ const CALM: Crowd = Crowd {
     blocked: 0,
     delay: 1,
     can_answer: true,
+    edition: 3,
     has_old_app: false,
     newer_by: 0,
     names_domains: true,
@@ -242,7 +246,7 @@ fn release(
 ) -> Release {
     let (question, mut sums) =
         (job.question.parse::<Question>().unwrap(), BTreeMap::<CohortKey, Vec<u64>>::new());
-    for crowd in fleet.iter().filter(|it| it.can_answer || question.sample.is_none()) {
+    for crowd in fleet.iter().filter(|it| question.edition() <= it.edition && (it.can_answer || question.sample.is_none())) {
         let carried = format!("day_{}_covered", crowd.delay);
         let columns =
             [("region", crowd.region), ("platform", crowd.platform), ("event_date", crowd.delay.into())];
