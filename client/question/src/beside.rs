@@ -36,7 +36,8 @@ impl Question {
         if self.beside.is_empty() {
             return domain_name::pack(link);
         }
-        let next = |number: u64, it: &Dimension| number.checked_mul(it.domain.size())?.checked_add(place(it)?);
+        let next =
+            |number: u64, it: &Dimension| number.checked_mul(it.domain.size())?.checked_add(place(it)?);
         domain_name::pack_numbered(link, self.beside.iter().try_fold(0, next)?)
     }
 
@@ -50,6 +51,7 @@ impl Question {
             || job.is_opaque()
                 && !self.rollup
                 && self.beside.len() <= MAX_BESIDE
-                && (1..=domain_name::NUMBERS).contains(&self.beside.iter().map(size).fold(1, u64::saturating_mul))
+                && (1..=domain_name::NUMBERS)
+                    .contains(&self.beside.iter().map(size).fold(1, u64::saturating_mul))
     }
 }

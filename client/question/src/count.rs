@@ -107,7 +107,13 @@ impl Question {
                 let counted: Vec<_> = counted.map(|(_, it)| it).collect();
                 let place = touched.iter().position(|it| it.cell.cohort == cohort).unwrap_or_else(|| {
                     let cell = Cell { cohort, counts: vec![0; job.counters.len()] };
-                    touched.push(Touched { cell, rows: 0, counted_rows: 0, level, large: vec![0; large].into() });
+                    touched.push(Touched {
+                        cell,
+                        rows: 0,
+                        counted_rows: 0,
+                        level,
+                        large: vec![0; large].into(),
+                    });
                     touched.len() - 1
                 });
                 let (to, mut left) = (&mut touched[place], row.times());

@@ -43,7 +43,8 @@ const WRAPPING_SCHEMES: [&str; 2] = ["blob", "view-source"];
 /// One that does not fit in a key is abbreviated, as in `secure-account-verificat..in.example..c9c90666e9`. That has its
 /// start, its end and the start of its SHA-256, so different domains stay different.
 pub fn registrable(link: &str) -> Option<String> {
-    in_full(link).map(|domain| if is_whole(&domain) { domain.to_string() } else { abbreviate(&domain, MAX_LENGTH) })
+    in_full(link)
+        .map(|domain| if is_whole(&domain) { domain.to_string() } else { abbreviate(&domain, MAX_LENGTH) })
 }
 
 /// As [`registrable`], but never abbreviated.
@@ -271,7 +272,9 @@ mod tests {
             // A row holds what `registrable` gave, and must have the same key as its link.
             let (short, kept) = (spelt(&domain), registrable(&domain).unwrap());
             assert_eq!((short.len(), &short[1..22], spelt(&kept)), (46, &domain[1..22], short.clone()));
-            assert!(short.ends_with(&format!(".example..{}", &Hash::of(domain.as_bytes()).to_string()[..10])));
+            assert!(
+                short.ends_with(&format!(".example..{}", &Hash::of(domain.as_bytes()).to_string()[..10]))
+            );
         }
         assert_eq!(pack_numbered("a.com", NUMBERS), None);
     }

@@ -126,7 +126,10 @@ fn with_sample(sample: &str, cap: u32) -> (CheckedJob, Question) {
     let (job, question) = job(cap, false);
     let mut job = Job::clone(&job);
     job.counters[0].cap = cap;
-    (job.check_for(true).unwrap(), Question { sample: Some(serde_json::from_str(sample).unwrap()), ..question })
+    (
+        job.check_for(true).unwrap(),
+        Question { sample: Some(serde_json::from_str(sample).unwrap()), ..question },
+    )
 }
 
 #[test]
@@ -134,13 +137,17 @@ fn in_a_mean_counter_a_phones_rows_share_a_weight_of_one() {
     let job = with_sample(r#"{"mean":["narrow"],"cut":"cut"}"#, 20);
     let found = means(&job, &[[0, 1], [1, 2], [0, 3], [0, 3], [2, 5]]);
     assert_eq!(found, [(0, [1.4, 7.0, 0.0]), (1, [0.4, 2.0, 0.0]), (2, [1.0, 4.0, 0.2])].into());
-    assert_eq!(means(&with_sample(r#"{"mean":["narrow","wide"],"cut":"cut"}"#, 2), &[[0, 9]])[&0], [2.0, 2.0, 0.0]);
+    assert_eq!(
+        means(&with_sample(r#"{"mean":["narrow","wide"],"cut":"cut"}"#, 2), &[[0, 9]])[&0],
+        [2.0, 2.0, 0.0]
+    );
 }
 
 #[test]
 fn a_count_in_units_is_right_on_average_beyond_32_bits() {
     const UNIT: i64 = 7_000_000_000;
-    let job = with_sample(r#"{"mean":["narrow"],"cut":"cut","unit":{"narrow":7000000000,"wide":7000000000}}"#, 20);
+    let job =
+        with_sample(r#"{"mean":["narrow"],"cut":"cut","unit":{"narrow":7000000000,"wide":7000000000}}"#, 20);
     let found = means(&job, &[[0, UNIT], [1, UNIT / 7], [0, 3 * UNIT / 2]]);
     assert_eq!(found, [(0, [2.5 / 3.0, 2.5, 0.0]), (1, [1.0 / 21.0, 1.0 / 7.0, 0.0])].into());
     // Aggregators pass over a cell of zeros, so the meter is not asked to pay for one.

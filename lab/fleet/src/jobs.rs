@@ -111,7 +111,8 @@ fn job(
             (Question::of(phone::WARNINGS), vec![counter("warnings", table.max_count)], table.max_cohorts)
         }
         (Metric::Warnings, Some(wide)) => {
-            let sample = Some(Sample { narrow: vec!["narrow".into()], cut: Some("cut".into()), ..Sample::default() });
+            let sample =
+                Some(Sample { narrow: vec!["narrow".into()], cut: Some("cut".into()), ..Sample::default() });
             let counters =
                 vec![counter("warnings", wide), counter("narrow", table.max_count), counter("cut", 1)];
             (Question { sample, ..Question::of(phone::WARNINGS) }, counters, 1)

@@ -55,8 +55,7 @@ const DEFAULT_ROWS: u32 = 3;
 pub(crate) const MAX_CAP: u32 = u16::MAX as u32;
 /// The same for a counter with a unit. Its noise and its totals then still fit in 64 bits.
 const MAX_IN_UNITS: u64 = 1 << 42;
-const LEAVE_BOUNDS_OUT: &str =
-    "leave out the job's bounds, noise and max_groups_contributed; phones then send such sums in larger units";
+const LEAVE_BOUNDS_OUT: &str = "leave out the job's bounds, noise and max_groups_contributed; phones then send such sums in larger units";
 
 /// One counter.
 #[derive(Clone, PartialEq)]
@@ -185,7 +184,8 @@ impl Table<'_> {
         };
         let sides = [(above, high, most, 1), (below, low.saturating_neg(), least.saturating_neg(), -1)];
         let side = |(adds, cap, most_per_row, weight)| {
-            let count = Count { adds, cap: self.cap(&arguments, cap)?, noise: arguments.noise()?, most_per_row };
+            let count =
+                Count { adds, cap: self.cap(&arguments, cap)?, noise: arguments.noise()?, most_per_row };
             Ok((Aggregate::Count(count), weight))
         };
         sides.into_iter().filter(|(_, _, most, _)| *most > 0).map(side).collect::<Result<_>>().map(Some)
@@ -368,7 +368,11 @@ impl Table<'_> {
         };
         u64::try_from(cap).ok().filter(|cap| *cap <= most).ok_or_else(|| {
             let name = &arguments.function.name;
-            SqlError::new(name.span(), format!("one phone could add {cap} to {name}, and the most is {most}"), hint)
+            SqlError::new(
+                name.span(),
+                format!("one phone could add {cap} to {name}, and the most is {most}"),
+                hint,
+            )
         })
     }
 
@@ -488,4 +492,3 @@ impl Count {
         Self { adds, cap: 1, noise: None, most_per_row: 1 }
     }
 }
-

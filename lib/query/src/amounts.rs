@@ -84,7 +84,8 @@ pub(crate) fn counts_every_row(job: &Job, question: &Question, notes: &Notes) ->
     let mut counters =
         job.counters.iter().filter(|it| question.sample.as_ref().is_none_or(|of| !of.is_cut(it)));
     job.counters.is_empty()
-        || counters.any(|it| question.unit_of(it) == 1 && question.select.get(&it.name).is_none_or(is_positive))
+        || counters
+            .any(|it| question.unit_of(it) == 1 && question.select.get(&it.name).is_none_or(is_positive))
 }
 
 /// The results of `cases`, less those for a column's further values once all that it had have been listed. That is how a

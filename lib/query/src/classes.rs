@@ -51,7 +51,8 @@ impl Ranking {
         };
         let tests = firsts.clone().map(|first| within(0, first + buckets)).chain([Expr::ONE]);
         let class = Expr::Case(tests.zip((0..).map(|at| Expr::Value(Value::Integer(at)))).collect());
-        let test = |count: usize| Expr::Or(firsts.clone().map(|first| within(first, first + count)).collect());
+        let test =
+            |count: usize| Expr::Or(firsts.clone().map(|first| within(first, first + count)).collect());
         Self { class, tests: (1..buckets).map(test).collect(), classes: Classes { buckets, edges } }
     }
 }
@@ -121,13 +122,21 @@ impl ByClass {
     }
 
     /// One phone has at most so many `uploads` in it.
-    fn percentile(&self, quantile: f64, columns: &[usize], classes: &Classes, uploads: f64) -> Option<Interval> {
+    fn percentile(
+        &self,
+        quantile: f64,
+        columns: &[usize],
+        classes: &Classes,
+        uploads: f64,
+    ) -> Option<Interval> {
         let (_, with_values) = self.0.split_last()?;
         let sum = |of: &[Class]| {
             (Total::sum(of.iter().map(|it| it.total(0))), of.iter().map(|it| it.withheld).sum::<f64>())
         };
         let ((all, withheld), rest) = (sum(with_values), 1.0 - quantile);
-        if all.interval().low <= 0.0 || columns.len() + 1 != classes.buckets || !(0.0..=1.0).contains(&quantile)
+        if all.interval().low <= 0.0
+            || columns.len() + 1 != classes.buckets
+            || !(0.0..=1.0).contains(&quantile)
         {
             return None;
         }

@@ -75,7 +75,8 @@ impl Counters {
         let wide = counters.wide(aggregates);
         if let [histogram] = histograms[..] {
             let has_ratio = aggregates.iter().any(|it| matches!(it.aggregate, Aggregate::Ratio { .. }));
-            let stays_by_rows = are_fine_enough(room, (histogram.low, histogram.high)) || has_ratio && forms.is_of_events;
+            let stays_by_rows =
+                are_fine_enough(room, (histogram.low, histogram.high)) || has_ratio && forms.is_of_events;
             let is_wanted = forms.has_means || !stays_by_rows;
             // `uploads` counts a whole class, so its last bucket needs no counter.
             let further = further_counters(&counters.counts, if forms.is_of_events { wide } else { 0 });
@@ -112,7 +113,10 @@ impl Counters {
                            ROLLUP or domain";
             return Err(SqlError::new(wanted.at, message, "leave out per = 'phone'"));
         }
-        match aggregates.last().filter(|_| self.counts.len() + further_counters(&self.counts, wide) > MAX_COUNTERS) {
+        match aggregates
+            .last()
+            .filter(|_| self.counts.len() + further_counters(&self.counts, wide) > MAX_COUNTERS)
+        {
             Some(last) => Err(SqlError::new(
                 last.at,
                 "a job may have at most 16 counters, and per phone each count takes two",
@@ -158,7 +162,8 @@ impl Counters {
             },
             Aggregate::Percentile { quantile, ref histogram } if let Some(ranking) = &self.ranking => {
                 let tests = (1..).zip(ranking.tests.clone());
-                let column = |(at, test)| self.column(&Count::once(test), format!("{name}_first_{at}"), taken);
+                let column =
+                    |(at, test)| self.column(&Count::once(test), format!("{name}_first_{at}"), taken);
                 let edges = vec![histogram.low, histogram.high + 1];
                 Formula::Percentile { quantile, buckets: tests.map(column).collect(), edges }
             }

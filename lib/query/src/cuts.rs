@@ -74,7 +74,9 @@ pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fle
                     // No cap cuts a mean.
                     sum.kept += match sample.is_mean(counter) {
                         true => cohort.sum(at) as f64,
-                        false => mean_sent(&job, sample, cohort, chance, at)[0] * sample.unit_of(counter) as f64,
+                        false => {
+                            mean_sent(&job, sample, cohort, chance, at)[0] * sample.unit_of(counter) as f64
+                        }
                     };
                 }
             }

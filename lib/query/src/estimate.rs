@@ -169,7 +169,8 @@ fn percentile(quantile: f64, buckets: &[Total], edges: &[i64]) -> Option<Interva
             + variance(&buckets[below..]) * quantile.powi(2);
         Z_95 * (noise + chance).sqrt()
     };
-    let excess = (0..=count).map(|edge| buckets[..edge].iter().map(|it| it.value).sum::<f64>() - quantile * all);
+    let excess =
+        (0..=count).map(|edge| buckets[..edge].iter().map(|it| it.value).sum::<f64>() - quantile * all);
     Some(crossing(excess.collect(), |edge| [margin(edge); 2], edges))
 }
 

@@ -123,7 +123,8 @@ impl Estimator {
         }
         for &(column, is_rounded) in &job.means {
             totals[column].cap = job.caps[column];
-            counts[column] = if is_rounded { Total::interval_with_chance } else { with_the_draw }(totals[column]);
+            counts[column] =
+                if is_rounded { Total::interval_with_chance } else { with_the_draw }(totals[column]);
         }
         let pool = self.pools.get(&level);
         let in_parts =

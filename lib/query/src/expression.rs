@@ -181,7 +181,9 @@ impl<'a> Table<'a> {
             }
             _ => match self.test_by_phones(sql)? {
                 Some(expr) => Ok(Typed::new(expr, Values::Range { from: 0, to: 1 })),
-                None => self.tabulated(sql).or_else(|refusal| self.kept_within(&name, &operands).ok_or(refusal)),
+                None => {
+                    self.tabulated(sql).or_else(|refusal| self.kept_within(&name, &operands).ok_or(refusal))
+                }
             },
         }
     }
@@ -190,11 +192,14 @@ impl<'a> Table<'a> {
     fn kept_within(self, function: &str, operands: &[&Sql]) -> Option<Typed> {
         let (&[a, b], "LEAST" | "GREATEST") = (operands, function) else { return None };
         let (inner, end) = integer(b).map(|end| (a, end)).or_else(|| Some((b, integer(a)?)))?;
-        let Typed { expr, values: Values::Range { from, to }, .. } = self.value(inner).ok()? else { return None };
+        let Typed { expr, values: Values::Range { from, to }, .. } = self.value(inner).ok()? else {
+            return None;
+        };
         let (from, to) = if function == "LEAST" { (from, to.min(end)) } else { (from.max(end), to) };
         (0..2).try_for_each(|_| self.budget.copy(&expr, inner)).ok().filter(|()| from < to)?;
         let nearer = |low, high, end| (expr.clone().between(low, high), Expr::Value(Value::Integer(end)));
-        let cases = vec![nearer(None, Some(from), from), nearer(Some(to), None, to), (Expr::ONE, expr.clone())];
+        let cases =
+            vec![nearer(None, Some(from), from), nearer(Some(to), None, to), (Expr::ONE, expr.clone())];
         Some(Typed::new(Expr::Case(cases), Values::Range { from, to }))
     }
 

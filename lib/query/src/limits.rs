@@ -107,12 +107,17 @@ impl Limit {
             has_other: grouped.iter().filter(|it| it.0 == *name).map(|it| it.1).min(),
             is_capped: false,
         };
-        let capped = job.counters.iter().filter(|_| notes.per_phone && question.from == CHECK_INS).filter_map(|it| {
-            let adds = question.select.get(&it.name)?;
-            let (name, to) = (column(adds)?, i64::from(it.cap));
-            let range = Some(Ends { from: 0, to });
-            (is_built_in(name) && to < ends(adds, &notes).1).then(|| Self { range, is_capped: true, ..limit(&name) })
-        });
+        let capped =
+            job.counters.iter().filter(|_| notes.per_phone && question.from == CHECK_INS).filter_map(|it| {
+                let adds = question.select.get(&it.name)?;
+                let (name, to) = (column(adds)?, i64::from(it.cap));
+                let range = Some(Ends { from: 0, to });
+                (is_built_in(name) && to < ends(adds, &notes).1).then(|| Self {
+                    range,
+                    is_capped: true,
+                    ..limit(&name)
+                })
+            });
         let mut all = Vec::from_iter(integers.iter().map(limit).chain(capped));
         all.sort_by(|a, b| a.column.cmp(&b.column));
         all.dedup();

@@ -23,7 +23,12 @@ pub(crate) struct Numbers {
 }
 
 impl Numbers {
-    pub fn of(statement: &Statement, selection: &Selection<'_>, table: Table<'_>, forms: Forms) -> Result<Self> {
+    pub fn of(
+        statement: &Statement,
+        selection: &Selection<'_>,
+        table: Table<'_>,
+        forms: Forms,
+    ) -> Result<Self> {
         let (mut terms, mut derived) = (Terms::new(table, selection), Vec::new());
         for at in (0..selection.items.len()).filter(|at| selection.roles[*at] == Role::Number) {
             derived.extend(terms.select(at)?.map(|term| (selection.names[at].clone(), term)));

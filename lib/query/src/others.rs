@@ -15,7 +15,8 @@ pub(crate) fn with_others(job: Job, schema: &Schema) -> Job {
     let notes = Notes { others: lacking(&job, &question, schema), ..Notes::of(&job) };
     let mut wider = Job { notes: notes.text(), ..job.clone() };
     let rollup = question.rollup;
-    for dimension in wider.dimensions.iter_mut().chain(&mut question.beside).filter(|it| notes.has_other(it)) {
+    for dimension in wider.dimensions.iter_mut().chain(&mut question.beside).filter(|it| notes.has_other(it))
+    {
         match &mut dimension.domain {
             Domain::Names(names) => names.insert(names.len() - usize::from(rollup), OTHER.into()),
             Domain::Range { count, .. } => *count += 1,
@@ -32,7 +33,11 @@ pub(crate) fn with_others(job: Job, schema: &Schema) -> Job {
             is_sound && admission::check_cost(job, []).is_ok(),
         )
     };
-    if notes.others.is_empty() || !question.fits(&wider) || standing(&wider) != standing(&job) { job } else { wider }
+    if notes.others.is_empty() || !question.fits(&wider) || standing(&wider) != standing(&job) {
+        job
+    } else {
+        wider
+    }
 }
 
 /// The dimensions of `job` in which a row may yet have no position. The schema can gain a name or make a column optional, and

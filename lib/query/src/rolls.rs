@@ -50,7 +50,8 @@ impl Class {
         let (demands, hours) = (Demands::of(job, Some(schema)).of_their_roll(), period(job));
         let (has_days, regions) =
             (coverage::matters_to(job), coverage::regions(schema).filter(|_| coverage::is_by_region(job)));
-        let has_other_phones = demands.go_beyond_schema() || demands.schema > first_schema || respondents::is_long(job);
+        let has_other_phones =
+            demands.go_beyond_schema() || demands.schema > first_schema || respondents::is_long(job);
         let is_needed = match &regions {
             // Coverage may not list the regions that the schema has gained.
             Some(_) if has_other_phones || Notes::of(job).schema_size > Some(first_schema) => true,

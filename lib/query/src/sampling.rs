@@ -172,8 +172,13 @@ impl Draft<'_> {
     /// Has a `counter` hold `amount`, or else as much as it can. In the `unit` job, every cap is 1.
     pub(crate) fn set_cap(&mut self, counter: usize, amount: u64, unit: &Job) {
         match self.question.sample.as_mut().filter(|_| self.has_units) {
-            Some(sample) => hold_in_units(&mut self.job.counters[counter], sample, amount, largest_cap(unit, counter)),
-            None => self.job.counters[counter].cap = amount.min(largest_cap(unit, counter).min(MAX_CAP).into()) as u32,
+            Some(sample) => {
+                hold_in_units(&mut self.job.counters[counter], sample, amount, largest_cap(unit, counter))
+            }
+            None => {
+                self.job.counters[counter].cap =
+                    amount.min(largest_cap(unit, counter).min(MAX_CAP).into()) as u32
+            }
         }
     }
 

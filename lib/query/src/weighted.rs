@@ -62,7 +62,9 @@ impl Weighted {
                 (phones, work) = (phones + usize::from(!touched.is_empty()), work + work_of(events.len()));
                 for (cohort, chance) in chances(&touched).filter(|(it, _)| it.level == 0) {
                     rows += f64::from(cohort.counted_rows);
-                    for ((outcomes, mean), count) in outcomes.iter_mut().zip(&mut means).zip(&cohort.cell.counts) {
+                    for ((outcomes, mean), count) in
+                        outcomes.iter_mut().zip(&mut means).zip(&cohort.cell.counts)
+                    {
                         *mean += chance * f64::from(*count) / f64::from(cohort.counted_rows);
                         outcomes.extend((*count > 0).then(|| (f64::from(*count) / chance, chance)));
                     }
@@ -74,7 +76,12 @@ impl Weighted {
             let total: f64 = outcomes.iter().map(|(count, chance)| count * chance).sum();
             match outcomes.iter().map(|(_, chance)| chance).sum::<f64>() {
                 ..ENOUGH => Self { mean: each, per_row: 0.0, ratio_to_mean: each, outcomes: Vec::new() },
-                phones => Self { mean: total / phones, per_row: total / rows, ratio_to_mean: total / mean, outcomes },
+                phones => Self {
+                    mean: total / phones,
+                    per_row: total / rows,
+                    ratio_to_mean: total / mean,
+                    outcomes,
+                },
             }
         };
         outcomes.into_iter().zip(means).map(of).collect()

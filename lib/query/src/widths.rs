@@ -65,10 +65,11 @@ fn margins(job: &Job, schema: &Schema, fleet: &Fleet) -> Option<Vec<Option<f64>>
     let uploads = cohorts.iter().map(|it| it.uploads).fold(0.0, f64::max) * f64::from(kind.length) / 24.0;
     let counters = job.counters.iter().map(|it| (it.cap, question.unit_of(it)));
     let columns = [(1, 1)].into_iter().chain(counters).zip(mean_cell(job, &question, schema, fleet)?);
-    let totals = Vec::from_iter(columns.zip(&calibration.variances).map(|(((cap, unit), mean), variance)| {
-        let cap = f64::from(cap) * f64::from(*touched);
-        Total { value: uploads * mean, variance: *variance as f64, cap }.in_full(unit, uploads)
-    }));
+    let totals =
+        Vec::from_iter(columns.zip(&calibration.variances).map(|(((cap, unit), mean), variance)| {
+            let cap = f64::from(cap) * f64::from(*touched);
+            Total { value: uploads * mean, variance: *variance as f64, cap }.in_full(unit, uploads)
+        }));
     let row = Estimator::new(job, [(0, totals.clone())].into_iter()).row(0, &totals);
     let margin = |Measure { formula, .. }: &Measure| {
         let found = row.measure(formula, job.slots, &[])?;

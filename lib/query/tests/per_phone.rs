@@ -53,7 +53,9 @@ where
     for cell in phones.into_iter().flat_map(|rows| question.cells(job, rows.iter(), &(), || coins.random())) {
         let counts = cell.counts.iter().zip(&job.counters).map(|(count, it)| it.cap.min(*count));
         let sums: &mut Vec<f64> = sums.entry(cell.cohort).or_insert(vec![0.0; job.columns()]);
-        sums.iter_mut().zip([1].into_iter().chain(counts)).for_each(|(sum, it)| *sum += copies * f64::from(it));
+        sums.iter_mut()
+            .zip([1].into_iter().chain(counts))
+            .for_each(|(sum, it)| *sum += copies * f64::from(it));
     }
     sums
 }
@@ -70,7 +72,8 @@ fn estimated(
     let mut totals = |row: &Vec<f64>| {
         Vec::from_iter(row.iter().zip(&columns).map(|(value, &((cap, unit), variance))| {
             let variance = *variance as f64;
-            Total { value: value + variance.sqrt() * noise(), variance, cap: cap.into() }.in_full(unit, row[0])
+            Total { value: value + variance.sqrt() * noise(), variance, cap: cap.into() }
+                .in_full(unit, row[0])
         }))
     };
     let rows = Vec::from_iter(exact.iter().map(|it| totals(it)));
@@ -103,7 +106,11 @@ fn a_rate_per_phone_is_narrower_than_one_with_tuned_bounds() {
             2 * 7,
             "model_version, category, COUNT(*), COUNTIF(was_warned = 0) / COUNT(*) FROM scam_reports GROUP BY 1, 2",
         ),
-        ("warnings", 1, "arm, COUNT(*), COUNTIF(was_blocked = 1) / COUNT(*) FROM warnings WHERE arm <> 'none' GROUP BY 1"),
+        (
+            "warnings",
+            1,
+            "arm, COUNT(*), COUNTIF(was_blocked = 1) / COUNT(*) FROM warnings WHERE arm <> 'none' GROUP BY 1",
+        ),
     ] {
         let phones = Vec::from_iter((0..20_000).map(|_| crowd.events(&crowd.description(dice), table, dice)));
         let copies = fleet.phones as f64 * fleet.rows_of(&schema, table).0 / phones.len() as f64;
@@ -126,27 +133,39 @@ fn a_rate_per_phone_and_the_count_beside_it_hold_in_a_wave_of_any_size() {
     let phone = |mean: f64, dice: &mut ChaCha8Rng| {
         let count = 1 + (1..12).take_while(|_| !dice.random_bool(1.0 / mean)).count();
         Vec::from_iter((0..count).map(|_| {
-            let action = if dice.random_bool(if count > 3 { 0.9 } else { 0.15 }) { "trusted" } else { "none" };
-            Event([action, if dice.random_bool(0.9) { "shortener" } else { "lookalike" }].map(|it| Value::Name(it.into())))
+            let action =
+                if dice.random_bool(if count > 3 { 0.9 } else { 0.15 }) { "trusted" } else { "none" };
+            Event(
+                [action, if dice.random_bool(0.9) { "shortener" } else { "lookalike" }]
+                    .map(|it| Value::Name(it.into())),
+            )
         }))
     };
     let calm = Vec::from_iter((0..20_000).map(|_| phone(1.5, dice)));
     let calm = sent(&job, &calm, 1.0, dice).remove(&0.into()).unwrap();
     let formula = Notes::of(&job.0).measures.remove(0).formula;
-    for (phones, mean) in [(1000, 1.0), (1000, 5.0), (2000, 3.0), (3000, 50.0), (10_000, 1.5), (10_000, 3.0)] {
+    for (phones, mean) in [(1000, 1.0), (1000, 5.0), (2000, 3.0), (3000, 50.0), (10_000, 1.5), (10_000, 3.0)]
+    {
         let wave = Vec::from_iter((0..phones).map(|_| phone(mean, dice)));
         let weight = |is_wanted: fn(&[String; 2]) -> bool| {
-            let count = |rows: &Vec<Event>| rows.iter().filter(|it| is_wanted(&it.0.each_ref().map(Value::to_string))).count();
-            wave.iter().map(|rows| [count(rows) as f64, count(rows) as f64 / rows.len() as f64]).fold([0.0; 2], |a, b| [a[0] + b[0], a[1] + b[1]])
+            let count = |rows: &Vec<Event>| {
+                rows.iter().filter(|it| is_wanted(&it.0.each_ref().map(Value::to_string))).count()
+            };
+            wave.iter()
+                .map(|rows| [count(rows) as f64, count(rows) as f64 / rows.len() as f64])
+                .fold([0.0; 2], |a, b| [a[0] + b[0], a[1] + b[1]])
         };
-        let ([count, all], [_, trusted]) = (weight(|it| it[1] == "shortener"), weight(|it| *it == ["trusted", "shortener"]));
+        let ([count, all], [_, trusted]) =
+            (weight(|it| it[1] == "shortener"), weight(|it| *it == ["trusted", "shortener"]));
         let mut held = [0; 2];
         for _ in 0..20 {
             let drawn = sent(&job, &wave, 1.0, dice).remove(&0.into()).unwrap();
             for _ in 0..1000 {
                 let row = &estimated(&job, &[&drawn, &calm, &calm], || dice.sample(StandardNormal))[0];
                 held[0] += u32::from(holds(row.counts[1], count));
-                held[1] += u32::from(row.measure(&formula, job.0.slots, &[]).is_none_or(|it| holds(it, trusted / all)));
+                held[1] += u32::from(
+                    row.measure(&formula, job.0.slots, &[]).is_none_or(|it| holds(it, trusted / all)),
+                );
             }
         }
         println!("{phones} x {mean}: {held:?} of 20,000 counts and rates hold");
@@ -157,7 +176,9 @@ fn a_rate_per_phone_and_the_count_beside_it_hold_in_a_wave_of_any_size() {
 #[test]
 fn a_rate_per_phone_means_the_same_whatever_else_is_selected() {
     let rate = "COUNTIF(action = 'reported') / COUNTIF(action <> 'none') AS r";
-    let rows = |actions: &[&str]| Vec::from_iter(actions.iter().map(|it| Event([0; 2].map(|_| Value::Name((*it).into())))));
+    let rows = |actions: &[&str]| {
+        Vec::from_iter(actions.iter().map(|it| Event([0; 2].map(|_| Value::Name((*it).into())))))
+    };
     let kinds = [rows(&["reported", "none", "none", "none"]), rows(&["blocked"])];
     for others in ["", ", COUNT(*)", ", COUNTIF(action = 'none')"] {
         let job = job(SCHEMA, PER_PHONE, &format!("{rate}{others} FROM warnings"));
@@ -165,7 +186,10 @@ fn a_rate_per_phone_means_the_same_whatever_else_is_selected() {
         let found = first_measure(&job.0, &estimated(&job, &[&exact[&0.into()]], || 0.0)[0]).unwrap();
         // Rounding has a standard deviation of 0.003 here.
         assert!((found.value - 0.2).abs() < 0.02, "{others}: {found:?}");
-        assert!(!Caveat::of(&job.0).contains(&Caveat::Bounded) && Caveat::of(&job.0).contains(&Caveat::LateActions));
+        assert!(
+            !Caveat::of(&job.0).contains(&Caveat::Bounded)
+                && Caveat::of(&job.0).contains(&Caveat::LateActions)
+        );
     }
 }
 
@@ -181,7 +205,11 @@ fn an101_no_estimate_is_under_its_own_narrow_total() {
             errors.push(row.counts[1].value / truth - 1.0);
         }
         let mean = |power| errors.iter().map(|it| it.powi(power)).sum::<f64>() / errors.len() as f64;
-        println!("{truth}: {under} are under, the bias is {:.4} and the error {:.4}", mean(1), mean(2).sqrt());
+        println!(
+            "{truth}: {under} are under, the bias is {:.4} and the error {:.4}",
+            mean(1),
+            mean(2).sqrt()
+        );
         assert_eq!(under, 0);
     }
 }
@@ -197,10 +225,17 @@ fn the_plan_gives_both_widths_where_per_phone_would_halve_one() {
         "category, AVG(score) AS r FROM warnings GROUP BY 1",
     ] {
         let [by_rows, per_phone] = ["", PER_PHONE].map(|options| planned(options, what));
-        let (advised, own) = (by_rows.widths[0].margin_per_phone.unwrap(), per_phone.widths[0].margin.unwrap());
-        assert!((advised / own - 1.0).abs() < 0.02 && 2.0 * own < by_rows.widths[0].margin.unwrap(), "{what}");
+        let (advised, own) =
+            (by_rows.widths[0].margin_per_phone.unwrap(), per_phone.widths[0].margin.unwrap());
+        assert!(
+            (advised / own - 1.0).abs() < 0.02 && 2.0 * own < by_rows.widths[0].margin.unwrap(),
+            "{what}"
+        );
         let [by_rows, per_phone] = [by_rows, per_phone].map(|it| it.to_string());
-        assert!(by_rows.contains("With per = 'phone' in its options, the largest cohort would have r ±"), "{by_rows}");
+        assert!(
+            by_rows.contains("With per = 'phone' in its options, the largest cohort would have r ±"),
+            "{by_rows}"
+        );
         assert!(!per_phone.contains("With per") && per_phone.contains("expect r ±"), "{per_phone}");
     }
     let capped = planned(PER_PHONE, "SUM(warnings_seen) / SUM(scans_seen) FROM check_ins");
@@ -231,9 +266,12 @@ fn a_sum_of_bytes_and_its_averages_need_no_scaling_by_hand() {
         let count = 1 + (1..100).take_while(|_| dice.random_bool(5.0 / 6.0)).count();
         Vec::from_iter((0..count).map(|_| dice.sample(sizes).min(1e8) as i64))
     }));
-    let phones = Vec::from_iter(bytes.iter().map(|all| Vec::from_iter(all.iter().map(|it| Event([*it; 2].map(Value::Integer))))));
+    let phones = Vec::from_iter(
+        bytes.iter().map(|all| Vec::from_iter(all.iter().map(|it| Event([*it; 2].map(Value::Integer))))),
+    );
     let (sum, rows) = (bytes.iter().flatten().sum::<i64>() as f64, bytes.iter().flatten().count() as f64);
-    let per_phone = bytes.iter().map(|it| it.iter().sum::<i64>() as f64 / it.len() as f64).sum::<f64>() / 50_000.0;
+    let per_phone =
+        bytes.iter().map(|it| it.iter().sum::<i64>() as f64 / it.len() as f64).sum::<f64>() / 50_000.0;
     for (options, average) in [("", sum / rows), (PER_PHONE, per_phone)] {
         let job = job(WITH_BYTES, options, "SUM(bytes), AVG(bytes) FROM fetches");
         let row = &estimated(&job, &[&sent(&job, &phones, 40.0, dice)[&0.into()]], || 0.0)[0];
@@ -257,7 +295,10 @@ fn the_hint_for_a_large_sum_or_average_leads_to_a_job() {
     ] {
         for options in ["", PER_PHONE, ", releases = '1h, 1w'", ", noise = 'typical'"] {
             let job = compiled(WITH_BYTES, options, what).unwrap();
-            assert!(job.question.parse::<Question>().unwrap().fits(&job) && job.check_for(false).is_ok(), "{what}");
+            assert!(
+                job.question.parse::<Question>().unwrap().fits(&job) && job.check_for(false).is_ok(),
+                "{what}"
+            );
         }
     }
     for (options, function, bounds) in [
@@ -267,14 +308,19 @@ fn the_hint_for_a_large_sum_or_average_leads_to_a_job() {
         ("", "AVG", ", contribution_bounds_per_row => (0, 1000000)"),
         ("", "AVG", ", contribution_bounds_per_group => (0, 65535)"),
     ] {
-        let refusal = compiled(WITH_BYTES, options, &format!("{function}(bytes{bounds}) FROM fetches")).unwrap_err();
-        assert!(refusal.hint.starts_with("leave out the job's bounds, noise and max_groups_contributed"), "{refusal}");
+        let refusal =
+            compiled(WITH_BYTES, options, &format!("{function}(bytes{bounds}) FROM fetches")).unwrap_err();
+        assert!(
+            refusal.hint.starts_with("leave out the job's bounds, noise and max_groups_contributed"),
+            "{refusal}"
+        );
         compiled(WITH_BYTES, "", &format!("{function}(bytes) FROM fetches")).unwrap();
     }
     for function in ["SUM", "AVG"] {
         let refusal = compiled(WITH_BYTES, "", &format!("{function}(nanoseconds) FROM fetches")).unwrap_err();
         assert_eq!(refusal.hint, "keep the values below 1000000000000 with LEAST and GREATEST");
-        compiled(WITH_BYTES, "", &format!("{function}(LEAST(nanoseconds, 1000000000000)) FROM fetches")).unwrap();
+        compiled(WITH_BYTES, "", &format!("{function}(LEAST(nanoseconds, 1000000000000)) FROM fetches"))
+            .unwrap();
     }
 }
 
@@ -292,5 +338,8 @@ fn what_cannot_be_per_phone_is_refused_with_a_hint_that_works() {
         assert!(refusal.hint.starts_with("leave out") && refusal.hint.contains("per = 'phone'"), "{refusal}");
         compiled(SCHEMA, options, what).unwrap();
     }
-    assert_eq!(compiled(SCHEMA, ", per = 'day'", "COUNT(*) FROM warnings").unwrap_err().hint, "give 'phone' or 'row'");
+    assert_eq!(
+        compiled(SCHEMA, ", per = 'day'", "COUNT(*) FROM warnings").unwrap_err().hint,
+        "give 'phone' or 'row'"
+    );
 }

@@ -18,7 +18,8 @@ const NARROW: usize = 2;
 /// It starts on the second day. Its counters are wide, narrow and `cut`, each with noise for the worst case.
 fn sampled(narrow: &str, days: u32, lengths: &[u32]) -> Job {
     job_with("sampled", |job| {
-        let sample = Some(Sample { narrow: vec![narrow.into()], cut: Some("cut".into()), ..Sample::default() });
+        let sample =
+            Some(Sample { narrow: vec![narrow.into()], cut: Some("cut".into()), ..Sample::default() });
         job.question = Question { sample, ..Question::of(WARNINGS) }.text();
         let counters = [("wide", 8), ("narrow", 2), ("cut", 1)];
         job.counters = counters.map(|(name, cap)| Counter { name: name.into(), cap }).into();

@@ -107,7 +107,8 @@ impl TrialJob {
         let sent = |(at, counter)| (query::mean_sent(&self.job, sample, cohort, chance, at), counter);
         let counts: Vec<(_, &Counter)> = self.job.counters.iter().enumerate().map(sent).collect();
         // A count that is a fraction above its cap is rounded up so often, and one coin rounds all of them.
-        let excesses = counts.iter().filter(|(_, it)| sample.is_wide(it)).map(|([kept, whole], _)| whole - kept);
+        let excesses =
+            counts.iter().filter(|(_, it)| sample.is_wide(it)).map(|([kept, whole], _)| whole - kept);
         let cut = excesses.fold(0.0, f64::max).min(chance);
         let means = counts.iter().map(|([kept, _], it)| if sample.is_cut(it) { cut } else { *kept });
         once(chance).chain(means).collect()
@@ -290,8 +291,11 @@ impl Uploads {
                     sums[0] += 1.0;
                 }
                 let counters = sums[1..].iter_mut().zip(&job.counters);
-                for (sum, counter) in counters.filter(|(_, it)| !sample.is_some_and(|sample| sample.is_cut(it))) {
-                    let adds = question.select.get(&counter.name).map_or(1.0, |it| query::without_bounds(it, &row));
+                for (sum, counter) in
+                    counters.filter(|(_, it)| !sample.is_some_and(|sample| sample.is_cut(it)))
+                {
+                    let adds =
+                        question.select.get(&counter.name).map_or(1.0, |it| query::without_bounds(it, &row));
                     *sum += if sample.is_some_and(|it| it.is_mean(counter)) { adds * weight } else { adds };
                 }
                 for (measure, value) in

@@ -281,8 +281,9 @@ impl Cohort {
         is_withheld: bool,
     ) -> Self {
         let truth: Vec<_> = uploads.truth[&key].iter().map(|sum| sum * scale).collect();
-        let counts = selected_counts(release)
-            .map(|at| ((Some(row.estimates[at].interval()), Some(truth[at].round())), row.estimates[at].at_least));
+        let counts = selected_counts(release).map(|at| {
+            ((Some(row.estimates[at].interval()), Some(truth[at].round())), row.estimates[at].at_least)
+        });
         let exact: Vec<_> = truth.iter().map(|&value| Total { value, variance: 0.0, cap: 0.0 }).collect();
         let true_measure = |at: usize| {
             match &notes.measures[at].formula {

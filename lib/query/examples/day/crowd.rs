@@ -68,7 +68,8 @@ fn count(
             Some(sample) => {
                 let counters = (0..job.counters.len()).filter(|at| !sample.is_narrow(&job.counters[*at]));
                 let sent = counters.map(|at| query::mean_sent(job, sample, touched, chance, at));
-                rows as f64 * sent.filter(|it| it[1] > 0.0).map(|[kept, whole]| kept / whole).fold(1.0, f64::min)
+                rows as f64
+                    * sent.filter(|it| it[1] > 0.0).map(|[kept, whole]| kept / whole).fold(1.0, f64::min)
             }
             None => sent.map_or(0.0, |_| most_rows.min(rows) as f64),
         };

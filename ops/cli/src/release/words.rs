@@ -266,7 +266,9 @@ fn own_bounds(job: &Job) -> Option<String> {
     let is_drawn = question.as_ref().is_some_and(|it| it.sample.is_some());
     let cohorts = job.max_cohorts as usize / question.as_ref().map_or(1, |question| question.levels(job));
     let counts = job.counters.iter().filter(|counter| !notes.parts.contains(&counter.name));
-    let most = |it: &protocol::Counter| u64::from(it.cap).saturating_mul(question.as_ref().map_or(1, |of| of.unit_of(it)));
+    let most = |it: &protocol::Counter| {
+        u64::from(it.cap).saturating_mul(question.as_ref().map_or(1, |of| of.unit_of(it)))
+    };
     let caps: String = counts.map(|it| format!(", and at most {} to {}", most(it), it.name)).collect();
     let first_rows = |Measure { name, formula }: &Measure| {
         let column = match formula {

@@ -49,7 +49,10 @@ const METRICS: [(&str, &str); 31] = [
         "result_region_covered_seconds",
         "The time that the uploads of a cohort's region cover. A phone-day is 86,400.",
     ),
-    ("result_per_phone", "Is 1 if each phone counts once a day in the job's rates, averages and percentiles."),
+    (
+        "result_per_phone",
+        "Is 1 if each phone counts once a day in the job's rates, averages and percentiles.",
+    ),
     ("result_end_seconds", "When the hours that the release covers ended."),
     ("result_threshold", "Cohorts with fewer uploads than this, after noise, are withheld."),
     ("result_missed_slots", "Hours of the release in which phones did not answer the job."),

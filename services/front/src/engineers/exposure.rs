@@ -215,7 +215,10 @@ impl Measurement {
         let absent = minus(counted(day, None)?, self.answers.counts()[0]);
         let with = |own: Total, absent: Total| ratio(own, Total::sum([own, absent].into_iter()));
         if day.lists(region) {
-            return Some(Bounds { least: smallest([with(own?.uploads, absent), of_fleet.least]), ..of_fleet });
+            return Some(Bounds {
+                least: smallest([with(own?.uploads, absent), of_fleet.least]),
+                ..of_fleet
+            });
         }
         let one = exactly(1.0);
         let Some(Rolled { uploads: own, unseen, .. }) = own else {

@@ -146,10 +146,9 @@ impl ReleaseReport {
         // Nothing else would show that the absent may all be of this region.
         row.partial |= exposure.has_region && row.phone_days.is_none() && share.is_some_and(is_partial);
         // A share that is no better than the fleet's keeps the fleet's mark, however wide its own margin.
-        row.partial |= row
-            .answered
-            .zip(self.answered)
-            .is_some_and(|(own, fleet)| is_partial(fleet) && (own.value < fleet.low || own.high <= fleet.high && own.low < fleet.low));
+        row.partial |= row.answered.zip(self.answered).is_some_and(|(own, fleet)| {
+            is_partial(fleet) && (own.value < fleet.low || own.high <= fleet.high && own.low < fleet.low)
+        });
         let is_low = row.lacks.iter().any(|it| *it != Lack::Events);
         row.estimates.iter_mut().for_each(|count| count.at_least |= is_low);
     }

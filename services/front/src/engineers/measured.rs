@@ -232,8 +232,9 @@ impl Reading<'_> {
             let (least, most) = match Census::of(job, release).and_then(|it| Some((it.uploads(None)?, it))) {
                 Some((all, _)) if own.include(demands) => (Some(all), all),
                 Some((all, census)) => {
-                    let without =
-                        census.most_without_schema(None, demands.schema).filter(|_| !demands.go_beyond_schema());
+                    let without = census
+                        .most_without_schema(None, demands.schema)
+                        .filter(|_| !demands.go_beyond_schema());
                     (without.map(|it| minus(all, it)), all)
                 }
                 None if is_ample(&scheduled, check_ins) => {

@@ -26,7 +26,8 @@ impl<'a> Reader<'a> {
     /// The totals of a released row that has these `values`.
     pub fn totals(self, values: &[i64]) -> Vec<Total> {
         let caps = [1].into_iter().chain(self.job.counters.iter().map(|counter| counter.cap));
-        let columns = values.iter().zip(&self.scheduled.calibration.variances).zip(caps.zip(&self.columns.units));
+        let columns =
+            values.iter().zip(&self.scheduled.calibration.variances).zip(caps.zip(&self.columns.units));
         let total = |((&value, &variance), (cap, &unit)): ((&i64, &u64), (u32, &u64))| {
             // A phone uploads on each day, and may answer alike on all of them.
             let cap = f64::from(cap) * f64::from(self.scheduled.slots.days_touched());
@@ -45,7 +46,9 @@ impl<'a> Reader<'a> {
         let are_one = move |a: &Row, b: &Row| classes.is_some() && first_class(a) == first_class(b);
         shown.chunk_by(are_one).map(move |own| {
             let class = |number: u64| {
-                let find = |rows: &'a [Row]| Some(&rows[rows.binary_search_by_key(&number.into(), |it| it.cohort).ok()?]);
+                let find = |rows: &'a [Row]| {
+                    Some(&rows[rows.binary_search_by_key(&number.into(), |it| it.cohort).ok()?])
+                };
                 find(released).or_else(|| find(own)).map(|row| self.totals(&row.values))
             };
             let by_class = first_class(&own[0])

@@ -280,7 +280,9 @@ impl Columns {
     pub(super) fn cohorts(&self, dimensions: impl Iterator<Item = usize>) -> u64 {
         dimensions
             .map(|at| {
-                self.notes.listed(&self.dimensions[at], self.rollup).saturating_add(self.with_others.contains(&at).into())
+                self.notes
+                    .listed(&self.dimensions[at], self.rollup)
+                    .saturating_add(self.with_others.contains(&at).into())
             })
             .fold(1, u64::saturating_mul)
     }
@@ -337,7 +339,8 @@ impl Columns {
     fn described(&self, variances: &[u64]) -> Vec<Column> {
         let column = |(at, name): (usize, &String)| Column {
             name: name.clone(),
-            standard_deviation: (variances[self.sources[at]] as f64).sqrt() * self.units[self.sources[at]] as f64,
+            standard_deviation: (variances[self.sources[at]] as f64).sqrt()
+                * self.units[self.sources[at]] as f64,
             is_part: self.is_part(at),
         };
         self.names.iter().enumerate().map(column).collect()
@@ -368,8 +371,7 @@ impl ReleaseReport {
         let (count, withheld) = match at(job.dimensions.len()).next() {
             Some(all) => (all, None),
             None => {
-                let withheld =
-                    columns.cohorts(0..job.dimensions.len()).saturating_sub(at(0).count() as u64);
+                let withheld = columns.cohorts(0..job.dimensions.len()).saturating_sub(at(0).count() as u64);
                 let each = self.threshold as f64 + Z_95 * self.columns[0].standard_deviation;
                 (Total::sum(at(0)), Some(withheld as f64 * each))
             }

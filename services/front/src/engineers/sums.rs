@@ -237,7 +237,8 @@ impl Adding<'_> {
     ) {
         let &Self { job, columns, kept } = self;
         // Subtotals have the withheld cohorts too, so the sum is of those that roll up as much as it allows.
-        let depth = if columns.rollup { kept.last().map_or(0, |at| at + 1) } else { columns.dimensions.len() };
+        let depth =
+            if columns.rollup { kept.last().map_or(0, |at| at + 1) } else { columns.dimensions.len() };
         let summed = (0..depth).filter(|at| !kept.contains(at));
         let keeps_all = kept.len() == columns.dimensions.len();
         let is_wanted = |row: &LabelledRow| {
@@ -338,7 +339,8 @@ fn add_up<'a>(
         let Some(scheduled) = job.scheduled(report.slots) else { continue };
         for row in report.every_row().filter(|row| is_wanted(row)) {
             let labels = kept.iter().filter_map(|at| row.labels.get(*at).cloned()).collect();
-            let released = || Reader { job, columns, scheduled: &scheduled }.totals(&columns.as_released(row));
+            let released =
+                || Reader { job, columns, scheduled: &scheduled }.totals(&columns.as_released(row));
             let totals = row.by_class.as_ref().map_or_else(released, ByClass::totals);
             let none = || Sum {
                 totals: vec![Total::sum([].into_iter()); totals.len()],

@@ -246,7 +246,10 @@ fn release(
 ) -> Release {
     let (question, mut sums) =
         (job.question.parse::<Question>().unwrap(), BTreeMap::<CohortKey, Vec<u64>>::new());
-    for crowd in fleet.iter().filter(|it| question.edition() <= it.edition && (it.can_answer || question.sample.is_none())) {
+    for crowd in fleet
+        .iter()
+        .filter(|it| question.edition() <= it.edition && (it.can_answer || question.sample.is_none()))
+    {
         let carried = format!("day_{}_covered", crowd.delay);
         let columns =
             [("region", crowd.region), ("platform", crowd.platform), ("event_date", crowd.delay.into())];

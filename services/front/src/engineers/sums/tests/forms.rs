@@ -30,11 +30,12 @@ impl Sent {
         let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) {what}");
         let job = query::compile("a", &sql, &FETCHES.parse().unwrap(), Slot(0)).unwrap();
         let (question, job) = (job.question.parse::<Question>().unwrap(), job.check_for(false).unwrap());
-        let (question, mut coins, mut sums) = (question.for_counting(&job), ChaCha8Rng::seed_from_u64(1), BTreeMap::new());
+        let (question, mut coins, mut sums) =
+            (question.for_counting(&job), ChaCha8Rng::seed_from_u64(1), BTreeMap::new());
         for (rows, copies) in phones {
             for cell in question.cells(&job, rows.iter(), &(), || coins.random()) {
                 let sums: &mut Vec<u64> = sums.entry(cell.cohort).or_insert(vec![0; job.columns()]);
-                let sent = [1].into_iter().chain(cell.counts);
+                let sent = [1].into_iter().chain(cell.counts.iter().copied());
                 sums.iter_mut().zip(sent).for_each(|(sum, it)| *sum += copies * u64::from(it));
             }
         }
@@ -47,7 +48,12 @@ impl Sent {
         let row = |(cohort, sums): (&CohortKey, &Vec<u64>)| {
             Some(Row { cohort: *cohort, values: calibration.release(sums, noise)? })
         };
-        let release = Release { salt: Hash::default(), job: job.id(), slots, rows: sums.iter().filter_map(row).collect() };
+        let release = Release {
+            salt: Hash::default(),
+            job: job.id(),
+            slots,
+            rows: sums.iter().filter_map(row).collect(),
+        };
         let domains = Vec::from_iter(job.dimensions.iter().map(|it| it.domain.clone()));
         label(job, &domains, &release, Hash::default(), Context::default()).unwrap()
     }
@@ -55,7 +61,8 @@ impl Sent {
     /// Of two days.
     fn sum(&self, by: &[&str]) -> ReleaseReport {
         let noise = &mut Noise::from_seed([2; 32]);
-        let (days, by) = ([8, 9].map(|day| self.day(day, noise)), Vec::from_iter(by.iter().map(|it| it.to_string())));
+        let (days, by) =
+            ([8, 9].map(|day| self.day(day, noise)), Vec::from_iter(by.iter().map(|it| it.to_string())));
         sum(&days.each_ref().map(|it| (&self.0, it)), &[], Some(&by), Selection::default()).unwrap()
     }
 
@@ -75,12 +82,18 @@ fn is_near(found: Interval, truth: f64, share: f64) -> bool {
 }
 
 /// So many `phones` of one region with one fetch each, which stand for so many `copies`, and their p50, p95 and p99.
-fn timed(phones: usize, copies: u64, mut ms: impl FnMut(&mut ChaCha8Rng) -> f64) -> (Vec<(Vec<Columns>, u64)>, [f64; 3]) {
+fn timed(
+    phones: usize,
+    copies: u64,
+    mut ms: impl FnMut(&mut ChaCha8Rng) -> f64,
+) -> (Vec<(Vec<Columns>, u64)>, [f64; 3]) {
     let dice = &mut ChaCha8Rng::seed_from_u64(3);
     let mut all = Vec::from_iter((0..phones).map(|_| ms(dice) as i64));
     all.sort_unstable();
     let truths = [50, 95, 99].map(|it| all[phones * it / 100].min(5000) as f64);
-    let alike = all.chunk_by(|a, b| a == b).map(|it| (vec![fetch("IN", "a.com", Some(it[0]), 0)], copies * it.len() as u64));
+    let alike = all
+        .chunk_by(|a, b| a == b)
+        .map(|it| (vec![fetch("IN", "a.com", Some(it[0]), 0)], copies * it.len() as u64));
     (alike.collect(), truths)
 }
 
@@ -113,7 +126,10 @@ fn percentiles_are_within_a_tenth_in_a_large_cohort_and_their_intervals_hold_in_
                     assert!(copies < 34 || is_near(found, truth, 0.2), "{shape}: {found:?} for {truth}");
                 }
             }
-            println!("{shape}, {} phones: {held:?} of 2,000 hold, and are at worst {worst:.3?} off", phones as u64 * copies);
+            println!(
+                "{shape}, {} phones: {held:?} of 2,000 hold, and are at worst {worst:.3?} off",
+                phones as u64 * copies
+            );
             assert!(held.iter().all(|it| *it >= 1850) && (copies < 34 || worst.iter().all(|it| *it < 0.1)));
         }
     }
@@ -127,16 +143,27 @@ fn no_form_of_a_result_shows_the_classes() {
     fleet.push((vec![fetch("BR", "a.com", Some(3000), 0)], 2_000_000));
     let sent = Sent::of("", &format!("{PERCENTILES}, COUNT(*) AS n FROM fetches GROUP BY 1"), &fleet);
     let day = sent.day(8, &mut Noise::from_seed([1; 32]));
-    assert_eq!((&day.dimensions[..], day.withheld, day.per_phone), (&["region".to_owned()][..], Some(0), true));
+    assert_eq!(
+        (&day.dimensions[..], day.withheld, day.per_phone),
+        (&["region".to_owned()][..], Some(0), true)
+    );
     for (report, days) in [(&day, 1.0), (&sent.sum(&["region"]), 2.0)] {
         let [india, brazil] = &report.rows[..] else { panic!("{report:?}") };
-        assert!(is_near(india.measures[0].unwrap(), median, 0.1) && is_near(brazil.measures[0].unwrap(), 3000.0, 0.1));
-        assert!(is_near(india.estimates[1].interval(), days * 3e6, 0.05) && india.estimates[1].at_least, "{india:?}");
+        assert!(
+            is_near(india.measures[0].unwrap(), median, 0.1)
+                && is_near(brazil.measures[0].unwrap(), 3000.0, 0.1)
+        );
+        assert!(
+            is_near(india.estimates[1].interval(), days * 3e6, 0.05) && india.estimates[1].at_least,
+            "{india:?}"
+        );
     }
     let [p50, p95, _] = sent.sum(&[]).rows[0].measures[..] else { panic!() };
     assert!(p50.unwrap().low < 400.0 && p50.unwrap().high > 2750.0 && is_near(p95.unwrap(), 3000.0, 0.1));
     let (page, csv) = (Samples::page(&[Box::new(Samples::of(&sent.0, &day, 0))]), sent.csv(day.clone()));
-    assert!(!page.contains("class") && !csv.lines().next().unwrap().contains("class") && csv.lines().count() == 3);
+    assert!(
+        !page.contains("class") && !csv.lines().next().unwrap().contains("class") && csv.lines().count() == 3
+    );
 }
 
 #[test]
@@ -151,8 +178,13 @@ fn percentiles_by_the_day_of_the_event_are_put_together() {
 /// The slow phones are too few for their class to be released, and are most of the average.
 #[test]
 fn an_average_beside_percentiles_allows_for_withheld_classes() {
-    let fleet = [(5, 20_000), (5000, 60)].map(|(ms, phones)| (vec![fetch("IN", "a.com", Some(ms), 0)], phones));
-    let sent = Sent::of(", per = 'phone'", "AVG(IF(ms > 100, 1, 0)), PERCENTILE_CONT(ms, 0.999) FROM fetches", &fleet);
+    let fleet =
+        [(5, 20_000), (5000, 60)].map(|(ms, phones)| (vec![fetch("IN", "a.com", Some(ms), 0)], phones));
+    let sent = Sent::of(
+        ", per = 'phone'",
+        "AVG(IF(ms > 100, 1, 0)), PERCENTILE_CONT(ms, 0.999) FROM fetches",
+        &fleet,
+    );
     let [share, slowest] = sent.day(8, &mut Noise::from_seed([1; 32])).rows[0].measures[..] else { panic!() };
     assert!(share.unwrap().high > 0.1 && slowest.unwrap().high == 5000.0, "{share:?} {slowest:?}");
 }
@@ -160,12 +192,19 @@ fn an_average_beside_percentiles_allows_for_withheld_classes() {
 #[test]
 fn a_sum_in_units_is_shown_and_added_up_in_full() {
     let fleet = Vec::from_iter((0..5000).map(|at| (vec![fetch("IN", "a.com", None, 20_000 * at)], 400)));
-    let (sent, truth) = (Sent::of("", "region, SUM(bytes) AS b, AVG(bytes) FROM fetches GROUP BY 1", &fleet), 1e14);
+    let (sent, truth) =
+        (Sent::of("", "region, SUM(bytes) AS b, AVG(bytes) FROM fetches GROUP BY 1", &fleet), 1e14);
     let day = sent.day(8, &mut Noise::from_seed([1; 32]));
     for (report, days) in [(&day, 1.0), (&sent.sum(&[]), 2.0)] {
-        let (row, wide) = (&report.rows[0], report.columns.iter().position(|it| it.name == "b_wide").unwrap());
-        assert!([1, wide].iter().all(|at| is_near(row.estimates[*at].interval(), days * truth, 0.03)), "{row:?}");
-        assert!(is_near(row.measures[0].unwrap(), 5e7, 0.03) && !row.estimates[1].at_least && !report.per_phone);
+        let (row, wide) =
+            (&report.rows[0], report.columns.iter().position(|it| it.name == "b_wide").unwrap());
+        assert!(
+            [1, wide].iter().all(|at| is_near(row.estimates[*at].interval(), days * truth, 0.03)),
+            "{row:?}"
+        );
+        assert!(
+            is_near(row.measures[0].unwrap(), 5e7, 0.03) && !row.estimates[1].at_least && !report.per_phone
+        );
         assert!((1e11..1e12).contains(&report.columns[1].standard_deviation), "{:?}", report.columns);
     }
 }
@@ -182,7 +221,8 @@ fn every_form_of_a_result_says_that_its_rates_are_per_phone() {
             let labels = [
                 json.contains(r#""per_phone":true"#),
                 report.heading_of(&report.measures[0]) == "slow (per phone)",
-                Samples::page(&[Box::new(Samples::of(&sent.0, &report, 0))]).contains("tally_result_per_phone{"),
+                Samples::page(&[Box::new(Samples::of(&sent.0, &report, 0))])
+                    .contains("tally_result_per_phone{"),
                 report.counts().any(|at| report.columns[at].name == "phones"),
                 is_near(report.rows[0].measures[0].unwrap(), 0.25, 0.02),
             ];
@@ -200,13 +240,26 @@ fn domains_are_counted_and_added_up_by_what_is_beside_them() {
     let fleet = fleet.map(|(region, link, phones)| (vec![fetch(region, link, None, 0)], 100 * phones));
     let sent = Sent::of("", "region, link, COUNT(*) AS n FROM fetches GROUP BY 1, 2", &fleet);
     let found = |report: &ReleaseReport| {
-        let row = |it: &LabelledRow| (labels(it), (it.estimates[1].value + 50_000) / 100_000, it.estimates[1].at_least);
-        BTreeMap::from_iter(report.rows.iter().map(row).map(|(labels, count, is_low)| (labels, (count, is_low))))
+        let row = |it: &LabelledRow| {
+            (labels(it), (it.estimates[1].value + 50_000) / 100_000, it.estimates[1].at_least)
+        };
+        BTreeMap::from_iter(
+            report.rows.iter().map(row).map(|(labels, count, is_low)| (labels, (count, is_low))),
+        )
     };
     let day = sent.day(8, &mut Noise::from_seed([1; 32]));
-    let short = format!("a-name-that-has-forty-..-all.co.uk..{} BR", &Hash::of(long.as_bytes()).to_string()[..10]);
-    let expected = [("a.com IN", (9, false)), ("a.com BR", (6, false)), (&short, (4, false)), ("a.com (other)", (3, true))];
-    assert_eq!((found(&day), &day.dimensions[..]), (expected.map(|(labels, it)| (labels.into(), it)).into(), &["link".into(), "region".into()][..]));
+    let short =
+        format!("a-name-that-has-forty-..-all.co.uk..{} BR", &Hash::of(long.as_bytes()).to_string()[..10]);
+    let expected = [
+        ("a.com IN", (9, false)),
+        ("a.com BR", (6, false)),
+        (&short, (4, false)),
+        ("a.com (other)", (3, true)),
+    ];
+    assert_eq!(
+        (found(&day), &day.dimensions[..]),
+        (expected.map(|(labels, it)| (labels.into(), it)).into(), &["link".into(), "region".into()][..])
+    );
     assert_eq!(found(&sent.sum(&["link"]))["a.com"], (36, true));
     assert_eq!(found(&sent.sum(&["region"]))["BR"], (20, true));
     assert!(sent.csv(day).contains(",a.com,IN,"));
@@ -221,12 +274,22 @@ fn phones_that_lack_a_jobs_edition_are_not_among_those_that_answered() {
     let roll = |class: Class| class.roll(None, Day(0), rolls::EPSILON).unwrap().check_for(false).unwrap();
     let rolls = Vec::from_iter(Class::of(&job, &schema, schema.size()).into_iter().map(roll));
     assert!(matches!(&rolls[..], [roll] if roll.question.parse::<Question>().unwrap().edition() == 3));
-    let others = [query::coverage::job("b", Slot(0), &schema), query::respondents::job_for(&job, Day(0), &schema).unwrap()];
-    let [job, coverage, by_schema] = [job, others[0].clone(), others[1].clone()].map(|it| it.check_for(false).unwrap());
+    let others = [
+        query::coverage::job("b", Slot(0), &schema),
+        query::respondents::job_for(&job, Day(0), &schema).unwrap(),
+    ];
+    let [job, coverage, by_schema] =
+        [job, others[0].clone(), others[1].clone()].map(|it| it.check_for(false).unwrap());
     let fleet = [CALM, Crowd { region: 1, ..CALM }, Crowd { region: 1, edition: 2, ..CALM }];
-    let report = Jobs([job, coverage, by_schema], rolls).day(Day(8), &fleet, 0, &mut Noise::from_seed([1; 32]));
+    let report =
+        Jobs([job, coverage, by_schema], rolls).day(Day(8), &fleet, 0, &mut Noise::from_seed([1; 32]));
     let [whole, half] = &report.rows[..] else { panic!("{report:?}") };
     assert!(is_near(report.answered.unwrap(), 2.0 / 3.0, 0.01) && report.caveats.contains(&Caveat::Partial));
-    assert!(!whole.partial && half.partial && half.estimates[1].high >= 24_000 && report.can_answer.is_none());
-    assert!(is_near(half.answered.unwrap(), 0.5, 0.02) && is_near(half.phone_days.unwrap(), 200_000.0, 0.1), "{half:?}");
+    assert!(
+        !whole.partial && half.partial && half.estimates[1].high >= 24_000 && report.can_answer.is_none()
+    );
+    assert!(
+        is_near(half.answered.unwrap(), 0.5, 0.02) && is_near(half.phone_days.unwrap(), 200_000.0, 0.1),
+        "{half:?}"
+    );
 }
