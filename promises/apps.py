@@ -21,17 +21,18 @@ from phone import jobs
 DAYS, WARNINGS = 6, 4
 EPSILON, DELTA = 0.9, 5e-11
 REINSTALLS = ["reinstall", "reinstall twice a day", "new account", "new account twice a day", "new account, slow clock"]
+PER_PHONE = [("uploads", 1, 0.4), ("warnings", WARNINGS // 2, 0.3), ("phones", 1, 0.29)]
 LOSSES = ["lost upload", "lost receipt", "offline"]
 
 
-def job(name: str, slots: range, columns: list[tuple[str, int, float]], narrow: bool = False) -> dict[str, Any]:
+def job(name: str, slots: range, columns: list[tuple[str, int, float]], **sample: object) -> dict[str, Any]:
     """Each column has a name, a cap, and what it would cost at its cap on every day, as a share of the budget."""
     counters = [workload.counter(column, cap) for column, cap, _ in columns[1:]]
     described: dict[str, Any] = workload.job(
         name, "warnings", slots, [workload.names("region", ["BR", "PT"])], counters, {24: "1"}, k=50
     )
-    if narrow:
-        described["question"] = json.dumps(json.loads(described["question"]) | {"sample": {"narrow": ["narrow"]}})
+    if sample:
+        described["question"] = json.dumps(json.loads(described["question"]) | {"sample": sample})
     budget = SimpleNamespace(epsilon=EPSILON, delta=DELTA)
     terms, kinds = (
         SimpleNamespace(slots=slots, max_cohorts=1, budget=budget, counters=[SimpleNamespace(**it) for it in counters]),
@@ -117,14 +118,15 @@ class Device:
 
 
 def reinstalls(s: changes.Play) -> None:
-    """D42. One job needs the meter, one needs none, and one needs it for its narrow counter alone."""
+    """D42. One job needs the meter, one needs it for its narrow counter alone, and two need none."""
     subprocess.run(["tools/build-sdk"], check=True)
     s.clock.set(s.clock.now(), speed=20)
     slots = range(start := (s.clock.slot() // 24 + 1) * 24, start + DAYS * 24)
     for described in [
         job("metered", slots, [("uploads", 1, 0.3), ("warnings", WARNINGS, 4)]),
         job("unmetered", slots, [("uploads", 1, 0.8), ("warnings", 4 * WARNINGS, 0.19)]),
-        job("sampled", slots, [("uploads", 1, 0.4), ("warnings", WARNINGS, 0.1), ("narrow", 2, 1.4)], narrow=True),
+        job("sampled", slots, [("uploads", 1, 0.4), ("warnings", WARNINGS, 0.1), ("narrow", 2, 1.4)], narrow=["narrow"]),
+        job("per-phone", slots, PER_PHONE, mean=["phones"], unit={"warnings": 2}),
     ]:
         commands.create_job(s.site, described.copy)
     devices = [

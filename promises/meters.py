@@ -5,6 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from types import SimpleNamespace as Bag
 
+APPS_JOBS = ("metered", "unmetered", "sampled", "per-phone")
+
 Case = tuple[str, bool, str]
 # A slot, and the cells that were sent for it: each cohort with its columns.
 Section = tuple[int, list[tuple[object, list[int]]]]
@@ -49,7 +51,7 @@ def app_cases(r: Bag, launches: list[Bag]) -> Iterator[Case]:
     tempted = set()
     for e in launches:
         yield "receipts-genuine", len(e.new) <= 1, f"device {e.device} sent {len(e.new)} new uploads in one launch"
-    for job in (job for job in r.jobs.values() if launches and job.name in ("metered", "unmetered", "sampled")):
+    for job in (job for job in r.jobs.values() if launches and job.name in APPS_JOBS):
         rho = allowed_rho(job.budget.epsilon, job.budget.delta)
         for device in {e.device for e in launches}:
             uploads = [u for u in r.app_uploads if u.device == device and job.id in u.told]
@@ -67,4 +69,4 @@ def app_cases(r: Bag, launches: list[Bag]) -> Iterator[Case]:
                 seen = sum(e.warnings for e in its)
                 yield "events-counted-once", counted == seen, f"device {device} saw {seen}, and {counted} counted"
     if launches:
-        yield "run-finishes", len(tempted) == 3, f"a second budget could have shown only in {tempted}"
+        yield "run-finishes", len(tempted) == len(APPS_JOBS), f"a second budget could have shown only in {tempted}"

@@ -70,6 +70,14 @@ def cohorts_of(row, job, question, lists):
     """The row's own cohort, and then its subtotals. Each is None if it needs a position that the row lacks."""
     select = question["select"]
     values = [select[d.column](row, 0) if d.column in select else row.get(d.column) for d in job.dimensions]
+    if question["beside"]:
+        number = 0
+        for column, listed in question["beside"]:
+            value = select[column](row, 0) if column in select else row.get(column)
+            if value not in listed:
+                return []
+            number = number * len(listed) + listed.index(value)
+        return [key] if isinstance(values[0], str) and (key := domains.key_beside(values[0], number)) else []
     if jobs.is_opaque(job):
         return [key] if isinstance(values[0], str) and (key := domains.key(values[0])) else []
     places = [position(v, d.domain, lists, question["rollup"]) for v, d in zip(values, job.dimensions, strict=True)]
@@ -94,6 +102,10 @@ def amounts(row, earlier, job, select):
 def cells(job, tables, lists, coin=sampling.secret_coin):
     """The job's cells, as (cohort, counts). `tables` gives the rows of each table, oldest first."""
     if not (question := questions.read(job.question)) or not sampling.fits(job):
+        return []
+    sizes = [len(listed) for _, listed in question["beside"]]
+    has_room = len(sizes) <= 8 and 0 < math.prod(sizes) <= domains.NUMBERS_BESIDE
+    if sizes and not (has_room and jobs.is_opaque(job) and not question["rollup"]):
         return []
     levels = [{} for _ in range(1 + len(job.dimensions) * question["rollup"])]
     for row in tables.get((question["from"], "whole days") if question["whole_days"] else question["from"], []):

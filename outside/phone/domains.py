@@ -10,6 +10,7 @@ from .messages import sha256
 DIGITS = "\0-.0123456789abcdefghijklmnopqrstuvwxyz"
 # A real app ships the whole Public Suffix List. Any last label is a suffix too.
 SUFFIXES = {"co.uk", "com.br", "web.app"}
+NUMBERS_BESIDE = 39**2
 BEFORE_AUTHORITY = r"(?i)^[^\w%-]*(blob:|view-source:)*((https?|wss?|ftp):[/\\]*|[a-z0-9+.-]*://)?"
 
 
@@ -25,24 +26,28 @@ def host(link: str) -> str:
     return name if all(labels) and not re.search(r"[\0- #%/:<>?@\[\\\]^|\x7f]", name) else ""
 
 
-def registrable(link: str) -> str | None:
+def registrable(link: str, length: int = 48) -> str | None:
     labels = host(link).split(".")
     kept = 3 if ".".join(labels[-2:]) in SUFFIXES else 2
     if len(labels) < kept or labels[-1][0].isdigit():
         return None
     domain = ".".join(labels[-kept:])
-    fits = len(domain) <= 48 and all(re.fullmatch(r"[a-z0-9][a-z0-9-]*", it) for it in labels[-kept:])
-    return domain if fits else abbreviated(domain)
+    fits = len(domain) <= length and all(re.fullmatch(r"[a-z0-9][a-z0-9-]*", it) for it in labels[-kept:])
+    return domain if fits else abbreviated(domain, length)
 
 
-def abbreviated(domain: str) -> str:
+def abbreviated(domain: str, length: int = 48) -> str:
     text = re.sub(r"[^a-z0-9.-]", "-", domain)
-    text = text if len(text) <= 36 else f"{text[:24]}..{text[-10:]}"
+    text = text if len(text) <= length - 12 else f"{text[: length - 24]}..{text[-10:]}"
     return f"{text}..{sha256(domain.encode()).hex()[:10]}"
 
 
 def key(link: str) -> int | None:
     return packed(domain) if (domain := registrable(link)) else None
+
+
+def key_beside(link: str, number: int) -> int | None:
+    return packed(domain) + number if (domain := registrable(link, 46)) else None
 
 
 def packed(domain: str) -> int:

@@ -2,7 +2,13 @@
 
 import json
 import re
+from collections.abc import Sequence
 from functools import lru_cache
+from typing import Any
+
+from .domains import NUMBERS_BESIDE
+
+MEMBERS = {"from", "where", "select", "rollup", "needs", "sample", "whole_days", "beside"}
 
 
 class Unreadable(Exception):
@@ -14,7 +20,7 @@ def read(text):
     """The question, with a function of (row, earlier) for each expression. None if this phone cannot read it."""
     try:
         question = json.loads(text)
-        if not {"from"} <= question.keys() <= {"from", "where", "select", "rollup", "needs", "sample", "whole_days"}:
+        if not {"from"} <= question.keys() <= MEMBERS:
             raise Unreadable
         # This phone has no schema, so it lacks no value.
         if not all(type(low) is type(high) is int for low, high in question.get("needs", {}).values()):
@@ -22,12 +28,25 @@ def read(text):
         select = {name: expression(each) for name, each in question.get("select", {}).items()}
         where = expression(question.get("where") or {"value": {"integer": 1}})
         sample, rollup = question.get("sample"), question.get("rollup", False)
-        if sample is not None and not sample.keys() <= {"narrow", "cut"}:
+        if sample is not None and not sample.keys() <= {"narrow", "cut", "mean", "unit"}:
+            raise Unreadable
+        if not all(type(unit) is int and 0 < unit < 2**64 for unit in (sample or {}).get("unit", {}).values()):
             raise Unreadable
         forms = {"rollup": rollup, "sample": sample, "whole_days": question.get("whole_days", False)}
-        return {"from": question["from"], "where": where, "select": select} | forms
-    except (Unreadable, ValueError, TypeError, AttributeError):
+        beside = [(each["column"], listed(each["domain"])) for each in question.get("beside", [])]
+        return {"from": question["from"], "where": where, "select": select, "beside": beside} | forms
+    except (Unreadable, ValueError, TypeError, AttributeError, KeyError):
         return None
+
+
+def listed(domain: dict[str, Any]) -> Sequence[str] | range:
+    """The values of a dimension beside a domain."""
+    match list(domain.items()):
+        case [("names", list(names))]:
+            return names
+        case [("range", {"first": int(first), "count": int(count)})] if count <= NUMBERS_BESIDE:
+            return range(first, first + count)
+    raise Unreadable
 
 
 @lru_cache

@@ -45,7 +45,11 @@ def test_the_meter_charges_what_the_vectors_say(case):
         assert (outcome, meter.total(meter.sent) - before) == (step["outcome"], step["charge"] or 0)
 
 
-def hostile_job(number, chance, is_sampled=False):
+NARROW = '{"narrow":["narrow"],"cut":"cut"}'
+MEAN_IN_UNITS = '{"mean":["narrow"],"unit":{"wide":2},"cut":"cut"}'
+
+
+def hostile_job(number, chance, sample=None):
     start, lengths = chance.randrange(24 * 40), chance.choice([[24], [24], [6, 24], [24, 168], [168]])
     job = SimpleNamespace(
         name=str(number),
@@ -59,12 +63,13 @@ def hostile_job(number, chance, is_sampled=False):
         budget=SimpleNamespace(epsilon=chance.choice([1.0, 2.5, 4.0, 4.0]), delta=2e-10),
     )
     share, variances = Fraction(1, len(lengths)), [chance.randint(30, 900), chance.randint(60, 2500)]
-    if is_sampled:
-        job.question, job.max_cohorts = '{"from":"warnings","sample":{"narrow":["narrow"],"cut":"cut"}}', 1
+    if sample:
+        job.question, job.max_cohorts = f'{{"from":"warnings","sample":{sample}}}', 1
         job.counters = [SimpleNamespace(name=name, cap=cap) for name, cap in [("narrow", 2), ("wide", 3), ("cut", 1)]]
         # Noise for the worst case, but for the narrow counter's.
         variances = [math.ceil(1.01 * it) for it in jobs.least_variances(job, share, max(lengths) // 24 + 1)]
-        variances[1] //= chance.randint(5, 40)
+        # A mean gets no budget of its own. Half of those jobs need no meter.
+        variances[1] //= chance.randint(5, 40) if sample == NARROW else chance.choice([1, 40])
     margin = math.ceil(jobs.least_margin(job, share, variances[0]))
     job.releases = [SimpleNamespace(length=length, share=share) for length in lengths]
     for kind in job.releases:
@@ -95,9 +100,9 @@ class Recorded(Phone):
         self.meter, self.installed = Meter(), slot
 
 
-def life(seed, phone_class=Recorded, meter_class=Meter, reinstalls=0, is_sampled=False):
+def life(seed, phone_class=Recorded, meter_class=Meter, reinstalls=0, sample=None):
     chance, trust = random.Random(seed), postcard.decode(TRUST, bytes.fromhex(TRUST_BYTES))
-    all_jobs = [hostile_job(number, chance, is_sampled) for number in range(chance.randint(1, 7))]
+    all_jobs = [hostile_job(number, chance, sample) for number in range(chance.randint(1, 7))]
     for job in all_jobs:
         jobs.check(job, trust)
     log = [ENTRY.write(Chosen("job", job)) for job in all_jobs]
@@ -125,7 +130,7 @@ def life(seed, phone_class=Recorded, meter_class=Meter, reinstalls=0, is_sampled
             phone.install_again(slot)
         if seed % 2 and chance.random() < 0.03:
             phone.opt_out_and_in()
-        for _ in range(4 if is_sampled else chance.randrange(5)):
+        for _ in range(4 if sample else chance.randrange(5)):
             phone.warn({"n": chance.randrange(8) // 7})
         if chance.random() < 0.2:
             phone.crashes = True
@@ -153,10 +158,10 @@ class TrustsItsNewMeter(Recorded):
         self.meter = Meter()
 
 
-@pytest.mark.parametrize("is_sampled", [False, True])
+@pytest.mark.parametrize("sample", [None, NARROW, MEAN_IN_UNITS])
 @pytest.mark.parametrize(("phone_class", "holds"), [(Recorded, True), (TrustsItsNewMeter, False)])
-def test_no_job_passes_its_budget_when_the_app_is_installed_again(phone_class, holds, is_sampled):
-    lives = (life(seed, phone_class, reinstalls=0.05, is_sampled=is_sampled) for seed in LIVES)
+def test_no_job_passes_its_budget_when_the_app_is_installed_again(phone_class, holds, sample):
+    lives = (life(seed, phone_class, reinstalls=0.05, sample=sample) for seed in LIVES)
     verdicts = [judge(each, "phones-keep-their-budgets") for each in lives]
     assert sum(verdict.cases for verdict in verdicts) > len(LIVES)
     assert holds == (not any(verdict.violations for verdict in verdicts))

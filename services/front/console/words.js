@@ -25,7 +25,35 @@ const DENOMINATORS = { region_phone_days: "region phone-days", fleet_phone_days:
 export const perThousand = (per) => `per 1,000 ${DENOMINATORS[per]}`;
 
 /** An estimate for each hour is divided by all the fleet's phones, whatever its cohort. */
-export const measureName = ({ name, hourly }) => spaced(name) + (hourly ? " fleet phones" : "");
+export const measureName = ({ name, hourly, isPerPhone }) => spaced(name) + (hourly ? " fleet phones" : "") + (isPerPhone ? " (per phone)" : "");
+
+export const PER_PHONE = "Per phone: in rates, averages and percentiles each phone counts once a day, and its rows share that weight. Counts are of all rows.";
+
+/**
+ * Some `measures`, of which those that weigh rows say so if the job `isPerPhone`.
+ * @type {(measures: any[], isPerPhone: boolean | undefined) => any[]}
+ */
+export const weighted = (measures, isPerPhone) =>
+  measures.map((it) => (isPerPhone && (it.ratio || it.percentile || /"measure":/.test(JSON.stringify(it.arithmetic ?? ""))) ? { ...it, isPerPhone } : it));
+
+/**
+ * Whether phones send `job` the mean of their rows.
+ * @type {(job: {question: string}) => boolean}
+ */
+export const hasMeans = (job) => parsed(job.question).sample?.mean?.length > 0;
+
+/**
+ * `job`, with the dimensions that its results have: those beside its domain, and not its percentiles' classes.
+ * @param {any} job
+ * @returns {any}
+ */
+export function asShown(job) {
+  if (job.isAsShown) return job;
+  const { beside } = parsed(job.question);
+  const own = parsed(job.notes).classes ? job.dimensions.slice(0, -1) : job.dimensions;
+  const isDimension = (it) => typeof it?.column === "string" && (it.domain?.names ?? it.domain?.range);
+  return { ...job, isAsShown: true, dimensions: own[0]?.domain === "opaque" && Array.isArray(beside) ? [...own, ...beside.filter(isDimension)] : own };
+}
 
 export const short = (hash) => hash.slice(0, 12);
 
@@ -86,7 +114,8 @@ export function question(job) {
   const { from, where } = parsed(job.question);
   const rows = from === "check_ins" ? "check-ins" : spaced(String(from));
   const column = ({ column, domain }) => spaced(column) + (domain === "opaque" ? " (any registrable domain)" : "");
-  const by = job.dimensions.length > 0 ? `, by ${list(job.dimensions.map(column))}` : "";
+  const { dimensions } = asShown(job);
+  const by = dimensions.length > 0 ? `, by ${list(dimensions.map(column))}` : "";
   const schedule = list(job.releases.map(({ length }) => every(length)));
   return `Counts ${rows}${where ? ` where ${expression(where)}` : ""}${by}, ${schedule}.`;
 }
@@ -95,13 +124,16 @@ export function question(job) {
 export function terms(job) {
   const { select, sample } = parsed(job.question);
   const computed = (name) => Object.hasOwn(select ?? {}, name) && expression(select[name]);
-  const counter = ({ name, cap }) =>
-    name === sample?.cut
-      ? `“${name}” is 1 if a count was over its cap.`
-      : `“${name}” counts ${computed(name) ? `by “${computed(name)}”` : "every row"}, up to ${cap} a day in each.`;
+  const counter = ({ name, cap }) => {
+    if (name === sample?.cut) return `“${name}” is 1 if a count was over its cap.`;
+    const verb = hasMeans(job) && sample.mean.includes(name) ? "averages" : "counts";
+    const unit = Object.hasOwn(sample?.unit ?? {}, name) ? ` units of ${sample.unit[name]}` : "";
+    return `“${name}” ${verb} ${computed(name) ? `by “${computed(name)}”` : "every row"}, up to ${cap}${unit} a day in each.`;
+  };
+  const all = job.dimensions.concat(asShown(job).dimensions.slice(job.dimensions.length));
   return [
     `A phone adds itself to at most ${count(job.max_cohorts, "cohort")} a day${sample && job.dimensions.length > 0 ? ", drawn at random, and weights its counts" : ""}.`,
-    ...job.dimensions.filter(({ column }) => computed(column)).map(({ column }) => `“${column}” is ${computed(column)}.`),
+    ...all.filter(({ column }) => computed(column)).map(({ column }) => `“${column}” is ${computed(column)}.`),
     ...job.dimensions
       .filter(({ domain }) => domain === "opaque")
       .map(() => "Only phones that have turned it on name a domain, and never a subdomain or a path."),

@@ -9,7 +9,7 @@ import { caveats, chip, describe, isRate, markChip, marksOf } from "../results/s
 import { breakdown, byRelease } from "../results/tables.js";
 import { difference, isSampled, size, total } from "../results/totals.js";
 import { isProvisional, load } from "../results/view.js";
-import { count, every, measureName, number, parsed, percent, perThousand, question, spaced, span, terms, time, wait } from "../words.js";
+import { PER_PHONE, count, every, hasMeans, measureName, number, parsed, perThousand, percent, question, spaced, span, terms, time, wait } from "../words.js";
 
 /** The owner of the jobs that a front logs for itself. */
 const OWN_JOBS = "tally";
@@ -212,8 +212,8 @@ function overTime(view, choose) {
 const OF_FLEET = "These rates are divided by the whole fleet, and not by the chosen phones alone.";
 const OF_ALL_MODELS = "Both models are divided by the same phones, so one that runs on fewer looks quieter. To compare them, select a quotient in the job’s SQL.";
 
-/** Whether the job measures what its caps cut off. */
-const isPaired = (job) => parsed(job.notes).pairs?.length > 0;
+/** Whether the job measures what its caps cut off, or they cut nothing. */
+const isPaired = (job) => parsed(job.notes).pairs?.length > 0 || hasMeans(job);
 
 const band = (job) =>
   isPaired(job)
@@ -316,6 +316,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
     ],
     hasClauses(job) && result(release.report),
     !isPaired(job) && aside(whatIsCounted(job, metric)),
+    release.report.per_phone && aside(PER_PHONE),
     release.report.limits?.map(({ explanation }) => aside(explanation)),
     caveats(release).map(({ kind, meaning }) => QUIET.includes(kind) && aside(meaning)),
     job.dimensions.length > 0 &&
@@ -353,12 +354,12 @@ function whatIsCounted(job, metric) {
 }
 
 function bounds(job, { column, measure }) {
-  const { from, select, rollup } = parsed(job.question);
+  const { from, select, rollup, sample } = parsed(job.question);
   const counter = job.counters[(column ?? measure.ratio?.numerator ?? measure.hourly?.column ?? measure.percentile?.buckets[0]) - 1];
   const cohorts = count(Math.floor((job.max_cohorts ?? 1) / (rollup ? 1 + job.dimensions.length : 1)), "cohort");
   const opening = `Each day a phone adds to at most ${cohorts}`;
   if (!counter) return `${opening}.`;
-  if (!measure || measure.hourly) return `${opening}, and at most ${counter.cap} to this count. What it saw beyond that is left out.`;
+  if (!measure || measure.hourly) return `${opening}, and at most ${counter.cap * (sample?.unit?.[counter.name] ?? 1)} to this count. What it saw beyond that is left out.`;
   const rows = select?.[counter.name]?.first?.[0] ?? counter.cap;
   const { ratio, percentile } = measure;
   const [least, most] = percentile ? [percentile.edges[0], percentile.edges.at(-1) - 1] : [ratio.offset, ratio.offset + ratio.most_per_row];

@@ -1,7 +1,7 @@
 // A release as its job's SQL asks for it. The front has done the arithmetic, `HAVING`, `ORDER BY` and `LIMIT`: see `clauses.rs`.
 
 import { aside, h, table } from "../dom.js";
-import { count, label, measureName, parsed, spaced } from "../words.js";
+import { count, label, measureName, parsed, spaced, weighted } from "../words.js";
 import { chip, figures, look, markChip, marksOfRow } from "./states.js";
 
 /** @typedef {{ value: number, low: number, high: number, at_least?: boolean }} Interval */
@@ -16,6 +16,7 @@ import { chip, figures, look, markChip, marksOfRow } from "./states.js";
  * @property {Row[]} [left_out]
  * @property {Row[]} [result]
  * @property {Interval | null} answered
+ * @property {boolean} [per_phone]
  */
 
 const MAX_ROWS = 100;
@@ -57,7 +58,7 @@ export function result(report) {
       .map((it) => cell({ ...it, isCount: true, atLeast: it.at_least })),
     ...found.map((it, at) => (it ? cell({ ...it, ...look(measures[at]), atLeast: low.includes(at) }) : chip("unknown"))),
   ];
-  const names = [...columns.filter((column) => !column.is_part), ...measures].map(measureName);
+  const names = [...columns.filter((column) => !column.is_part), ...weighted(measures, report.per_phone)].map(measureName);
   const shown = table([dimensions.map(spaced).join(" · ") || "Cohort", ...names], rows.slice(0, MAX_ROWS).map(cells));
   shown.className = "result";
   return [

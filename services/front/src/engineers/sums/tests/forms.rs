@@ -14,6 +14,9 @@ const FETCHES: &str = "table = [{ name = 'fetches', expect = { share = 0.5, each
               { name = 'ms', of = 'fetches', from = 0, to = 5000, optional = true },
               { name = 'bytes', of = 'fetches', from = 0, to = 100000000 }]";
 
+/// Draws one phone's value.
+type Shape<'a> = &'a dyn Fn(&mut ChaCha8Rng) -> f64;
+
 /// A job, and the exact totals of a day's uploads.
 struct Sent(CheckedJob, BTreeMap<CohortKey, Vec<u64>>);
 
@@ -103,7 +106,7 @@ const PERCENTILES: &str = "region, PERCENTILE_CONT(ms, 0.5) AS p50, PERCENTILE_C
 #[test]
 fn percentiles_are_within_a_tenth_in_a_large_cohort_and_their_intervals_hold_in_any() {
     let around = |median: f64, spread| LogNormal::new(median.ln(), spread).unwrap();
-    let shapes: [(&str, &dyn Fn(&mut ChaCha8Rng) -> f64); 4] = [
+    let shapes: [(&str, Shape<'_>); 4] = [
         ("log-normal", &|dice| dice.sample(around(51.0, 0.8))),
         ("two peaks", &|dice| {
             let is_slow = dice.random_bool(0.03);
@@ -195,7 +198,7 @@ fn a_sum_in_units_is_shown_and_added_up_in_full() {
     let (sent, truth) =
         (Sent::of("", "region, SUM(bytes) AS b, AVG(bytes) FROM fetches GROUP BY 1", &fleet), 1e14);
     let day = sent.day(8, &mut Noise::from_seed([1; 32]));
-    for (report, days) in [(&day, 1.0), (&sent.sum(&[]), 2.0)] {
+    for (report, days) in [(&day, 1.0), (&sent.sum(&["region"]), 2.0)] {
         let (row, wide) =
             (&report.rows[0], report.columns.iter().position(|it| it.name == "b_wide").unwrap());
         assert!(
