@@ -125,7 +125,9 @@ def reinstalls(s: changes.Play) -> None:
     for described in [
         job("metered", slots, [("uploads", 1, 0.3), ("warnings", WARNINGS, 4)]),
         job("unmetered", slots, [("uploads", 1, 0.8), ("warnings", 4 * WARNINGS, 0.19)]),
-        job("sampled", slots, [("uploads", 1, 0.4), ("warnings", WARNINGS, 0.1), ("narrow", 2, 1.4)], narrow=["narrow"]),
+        job(
+            "sampled", slots, [("uploads", 1, 0.4), ("warnings", WARNINGS, 0.1), ("narrow", 2, 1.4)], narrow=["narrow"]
+        ),
         job("per-phone", slots, PER_PHONE, mean=["phones"], unit={"warnings": 2}),
     ]:
         commands.create_job(s.site, described.copy)
