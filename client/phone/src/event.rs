@@ -18,6 +18,10 @@ pub const MAX_COLUMNS_BYTES: usize = 1024;
 /// The column of a check-in that says how many warnings it carries, so that one job can give a rate and its
 /// denominator.
 pub const WARNINGS_SEEN: &str = "warnings_seen";
+/// The column of a check-in that counts those of them that are at most [`RECENT_HOURS`] old.
+pub const WARNINGS_RECENT: &str = "warnings_recent";
+/// By [`HOURS_AGO`].
+pub const RECENT_HOURS: u32 = 3;
 /// The column of an event that says how many hours before the hour of the upload it happened.
 pub const HOURS_AGO: &str = "hours_ago";
 /// What that column holds for any event that is older still.

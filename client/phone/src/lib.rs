@@ -83,7 +83,7 @@ pub use config::Config;
 pub use disclosure::{Answer, Cohort, Disclosure, PaddedDisclosure};
 pub use event::{
     Action, Columns, Event, HOURS_AGO, MAX_COLUMNS_BYTES, MAX_HOURS_AGO, MAX_WARNINGS, MAX_WARNINGS_BYTES,
-    WARNINGS_SEEN, Warning, WarningId,
+    RECENT_HOURS, WARNINGS_RECENT, WARNINGS_SEEN, Warning, WarningId,
 };
 pub use evidence::{Evidence, Finding};
 pub use facts::Facts;

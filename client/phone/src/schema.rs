@@ -332,9 +332,11 @@ fn of_coverage(tables: &[Table], declared: &[Column]) -> Vec<Column> {
     let gaps: Vec<_> = (0..48u32).map(|hours| f64::from(24 - hours.abs_diff(24))).collect();
     let (hours, size) =
         ("For how many hours the app has run since its last upload", "It rises as the app's schema grows");
+    let recent = "How many of the warnings seen are from the upload's hour or the three before it";
     let mut columns = vec![
         column(EVENT_DATE, "The UTC day on which it happened", events, (1, MAX_DAYS_AGO.into()), &[1.0]),
         column(HOURS_COVERED, hours, Subject::Upload, (0, MAX_HOURS_COVERED.into()), &gaps),
+        column(crate::WARNINGS_RECENT, recent, Subject::Upload, (0, MAX_WARNINGS as i64), &[0.997, 0.003]),
         column(SCHEMA_SIZE, size, Subject::Upload, (0, 1 << 53), &[1.0]),
     ];
     for (days, awaits_actions) in (1..=MAX_DAYS_AGO).flat_map(|days| [(days, false), (days, true)]) {

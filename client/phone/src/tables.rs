@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use protocol::Slot;
-use question::{CHECK_INS, Value};
+use question::{CHECK_INS, Value, WARNINGS};
 
 use crate::{
-    Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS,
+    Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS, RECENT_HOURS, WARNINGS_RECENT,
     agenda::Answered,
     coverage::{Covered, EVENT_DATE, HOURS_COVERED, MAX_DAYS_AGO, Moment, SCHEMA_SIZE, day_column},
     event::Actions,
@@ -53,7 +53,7 @@ impl<'a> Tables<'a> {
         let mut tables = BTreeMap::<_, Vec<_>>::new();
         let covered = state.rows.covered(moment);
         for cursor in Cursor::ALL.into_iter().filter(|_| moment.takes_rows) {
-            let mut seen = BTreeMap::<_, i64>::new();
+            let (mut seen, mut recent) = (BTreeMap::<_, i64>::new(), 0);
             for row in state.rows.due(cursor, moment) {
                 let days_ago = match row.event.hour.and_then(|hour| covered.days_ago(hour.day())) {
                     _ if !cursor.is_by_day() => None,
@@ -70,13 +70,19 @@ impl<'a> Tables<'a> {
                     .told(cursor)
                     .iter()
                     .fold(None, |earlier, it| Some(Box::new(with(it.actions, it.column(), earlier))));
-                *seen.entry(table).or_default() += i64::from(row.times) * i64::from(as_counted.is_none());
+                let new = i64::from(row.times) * i64::from(as_counted.is_none());
+                let is_recent = row.event.hour.is_some_and(|hour| now <= hour.plus(RECENT_HOURS));
+                *seen.entry(table).or_default() += new;
+                recent += new * i64::from(table == WARNINGS && is_recent);
                 tables.entry((cursor, table)).or_default().push(with(row.actions, None, as_counted));
             }
             if cursor.is_by_day() {
                 continue;
             }
-            let coverage = coverage_columns(&covered, state.rows.least_schema(), config);
+            let mut coverage = coverage_columns(&covered, state.rows.least_schema(), config);
+            if config.fills_in(WARNINGS_RECENT) {
+                coverage.insert(WARNINGS_RECENT.into(), Value::Integer(recent.min(MAX_WARNINGS as i64)));
+            }
             let seen = map_of(
                 seen.into_iter().map(|(table, rows)| (table, Value::Integer(rows.min(MAX_WARNINGS as i64)))),
             );

@@ -23,6 +23,7 @@ mod notes;
 mod sample;
 mod sentence;
 mod term;
+mod watch;
 mod words;
 
 use std::{
@@ -42,6 +43,7 @@ pub use crate::{
     sample::Sample,
     sentence::sentence,
     term::{Operation, Term},
+    watch::{MAX_WATCHES, Watch, When},
 };
 
 /// The table with a row for each warning that the user was shown.

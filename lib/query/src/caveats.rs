@@ -20,7 +20,7 @@ use crate::{
 const MAX_OUTGROWN: usize = 16;
 /// The tables that every schema has, and the columns that the library works out, whatever the schema.
 const TABLES_IN_EVERY_APP: [&str; 2] = [WARNINGS, CHECK_INS];
-const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
+const IN_EVERY_APP: [&str; 3] = [HOURS_AGO, "warnings_seen", phone::WARNINGS_RECENT];
 
 /// One such thing. `Display` gives its name in exports.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

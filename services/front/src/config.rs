@@ -44,6 +44,20 @@ pub struct Config {
     /// For a node's address in the configuration, the one that this machine dials in its place.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<String, String>,
+    /// Where it sends each alert.
+    // Off by default, since it needs the receiver's address. Set it on two fronts once a job has the option `alert`: someone then
+    // hears of an outbreak within seconds of its release, and not when they next look. See journal/outbreak-alerts.md.
+    pub webhook: Option<WebhookConfig>,
+}
+
+/// A receiver of alerts. It is in this file and not in the logged configuration, since such URLs are often secrets.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WebhookConfig {
+    /// It is `https`, or `http` to a loopback address.
+    pub url: String,
+    /// A PEM file of certificate authorities that may vouch for it, besides the system's.
+    pub ca: Option<PathBuf>,
 }
 
 /// A group of aggregators.

@@ -26,8 +26,9 @@ mod settings;
 mod spares;
 mod status;
 mod vitals;
+mod webhook;
 
-pub use config::{Config, Group};
+pub use config::{Config, Group, WebhookConfig};
 pub use console::{page_with_banner, router as console_pages};
 pub use oidc::check_issuer;
 pub use server::run;

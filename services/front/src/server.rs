@@ -10,6 +10,7 @@ use transport::{Client, Limits, Party, health_routes, listen, serve_as};
 use crate::{
     Config, blobs::Blobs, console, engineers, freshness::Freshness, gateway::Gateway, groups::Groups,
     mirror::Mirror, oidc::SignIn, phones::Phones, public, settings::Settings, spares::Spares, status,
+    webhook::Webhook,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
@@ -23,6 +24,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let status_listener = listen(&config.listen_status).await?;
     let spares = Spares::open(&config.folder, &config.trust.deployment).await?;
     tokio::spawn(spares.clone().keep_claiming());
+    let webhook = config.webhook.as_ref().map(|it| Webhook::new(it, spares.clone())).transpose()?;
     let clock = Clock::new(config.clock_plan.as_deref())?;
     let ledger = Ledger::new(config.ledger, &config.token);
     tokio::spawn(ledger.heed_revocations(&config.trust.ledger, config.callers.revoked()));
@@ -37,7 +39,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };
     let others = public::router(freshness.clone(), blobs.clone())
         .merge(console::router_for(sign_in.clone()))
-        .merge(engineers::router(mirror.clone(), ledger, blobs, groups, sign_in.clone()));
+        .merge(engineers::router(mirror.clone(), ledger, blobs, groups, sign_in.clone(), webhook.clone()));
     let phones = Arc::new(Phones::new(freshness, gateway, others));
     let vitals = phones.vitals.clone();
 
@@ -49,6 +51,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
             .into_iter()
             .chain(settings.problem().map(str::to_owned))
             .chain(sign_in.provider().err().map(|why| why.detail))
+            .chain(webhook.as_ref().and_then(|it| it.problem()))
             .chain(crate::gateway::problem(&served))
             .collect()
     });

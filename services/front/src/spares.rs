@@ -127,7 +127,13 @@ impl Spares {
         why.map(|why| format!("it cannot write its spare copies of releases: {why}"))
     }
 
-    async fn write(&self, file: String, bytes: Bytes) -> Result<()> {
+    /// A file that is no blob. `None` if it is missing.
+    pub async fn read_file(&self, file: &'static str) -> Result<Option<Vec<u8>>> {
+        self.on_disk(move |folder| folder.load(file)).await
+    }
+
+    /// Once this returns, the file outlives a power cut.
+    pub async fn write(&self, file: String, bytes: Bytes) -> Result<()> {
         let failure = self.failure.clone();
         self.on_disk(move |folder| {
             let outcome = folder.store(&file, &bytes);

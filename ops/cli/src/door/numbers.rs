@@ -42,6 +42,7 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
     };
     Ok(Router::new()
         .route("/api/schema", get(schema))
+        .route("/api/alerts", get(alerts))
         .route("/api/sql/jobs", post(create))
         .route("/api/jobs/{job}", get(job))
         .route("/api/jobs/{job}/releases", get(releases))
@@ -54,6 +55,10 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
 
 async fn schema(State(reader): State<Arc<Reader>>) -> Result<Json<Schema>, Problem> {
     reader.client.schema_or(reader.schema.as_ref()).await.map(Json).map_err(as_problem)
+}
+
+async fn alerts(State(reader): State<Arc<Reader>>) -> Result<Json<Vec<front::api::Watched>>, Problem> {
+    async { reader.verifying().await?.alerts().await }.await.map(Json).map_err(as_problem)
 }
 
 /// The front compiles the SQL, and could log another job in its place.
