@@ -17,7 +17,7 @@ All but the last two were simulated, and never built.
 | Counts with no estimator | Their median error rises from 11% to 41% |
 | Counting the phones over a narrow cap, or tuning caps at each renewal | Neither bounds a wave's excess (reckoned) |
 | Means by default | Rates per phone and per row differed by up to 14 points, and phones in the field skip the job |
-| Bounds of one's own | Twice as wide as the next, and every count is a lower bound |
+| Bounds of one's own | Up to twice as wide as the next, and every count is a lower bound |
 | **A mean counter, with `per = 'phone'`** | Chosen. A phone sends the mean of the rows in the cohort that it draws, which no cap cuts |
 
 ## Results
