@@ -28,7 +28,8 @@ pub fn effort(job: &Job) -> u64 {
             Domain::Names(names) => names.iter().map(|name| NAME + name.len() / BYTES).sum(),
             Domain::Range { .. } => 0,
             Domain::Listed { .. } => SEARCH,
-            Domain::Opaque => PACKING,
+            // The question may list names beside it.
+            Domain::Opaque => PACKING + NAME * job.question.matches(',').count(),
         };
         FIELD + column.len() + search
     };
