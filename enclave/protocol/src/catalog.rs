@@ -30,6 +30,11 @@ pub struct Catalog {
     endorsements: BTreeMap<Hash, CheckedEndorsement>,
     models: BTreeMap<Hash, Model>,
     jobs: BTreeMap<Hash, LoggedJob>,
+    /// These four only spare readers a walk over all that was ever logged.
+    jobs_by_index: BTreeMap<u64, Hash>,
+    jobs_by_end: BTreeMap<(Slot, u64), Hash>,
+    jobs_by_name: BTreeMap<String, Vec<Arc<CheckedJob>>>,
+    releases_by_numbers: HashMap<Hash, Vec<(Hash, Slots)>>,
     key_entries: HashMap<Hash, Arc<CheckedKey>>,
     keys: BTreeMap<PublicKey, LoggedKey>,
     offers: HashMap<Hash, Arc<CheckedOffer>>,
@@ -104,6 +109,10 @@ impl Catalog {
             endorsements: BTreeMap::new(),
             models: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            jobs_by_index: BTreeMap::new(),
+            jobs_by_end: BTreeMap::new(),
+            jobs_by_name: BTreeMap::new(),
+            releases_by_numbers: HashMap::new(),
             key_entries: HashMap::new(),
             keys: BTreeMap::new(),
             offers: HashMap::new(),
@@ -144,7 +153,7 @@ impl Catalog {
         match entry {
             Entry::Build(build) => drop(self.builds.insert(id, build)),
             Entry::Model(model) => drop(self.models.insert(id, model)),
-            Entry::Job(job) => drop(self.jobs.insert(id, LoggedJob::new(job.check(&self.trust)?))),
+            Entry::Job(job) => self.add_job(index, id, LoggedJob::new(job.check(&self.trust)?)),
             Entry::Key(key) => self.add_key(id, key)?,
             Entry::Offer(offer) => self.add_offer(offer)?,
             Entry::Close(close) => self.add_close(index, close)?,
@@ -232,6 +241,39 @@ impl Catalog {
         &self.jobs
     }
 
+    /// The jobs from the log's entry number `first` on, in the order logged.
+    pub fn jobs_logged_from(&self, first: u64) -> impl Iterator<Item = &LoggedJob> {
+        self.jobs_by_index.range(first..).map(|(_, id)| &self.jobs[id])
+    }
+
+    /// The jobs that run in `slot` or later, in the order logged.
+    pub fn jobs_ending_after(&self, slot: Slot) -> impl Iterator<Item = &LoggedJob> {
+        let later = self.jobs_by_end.range((slot, u64::MAX)..).map(|((_, index), id)| (index, id));
+        BTreeMap::from_iter(later).into_values().map(|id| &self.jobs[id])
+    }
+
+    /// The jobs that run in any of `slots`, by id.
+    pub fn jobs_during(&self, slots: Slots) -> impl Iterator<Item = &Arc<CheckedJob>> {
+        let later = self.jobs_by_end.range((slots.start, u64::MAX)..).map(|(_, id)| (id, &self.jobs[id].job));
+        BTreeMap::from_iter(later.filter(|(_, job)| job.slots.overlaps(slots))).into_values()
+    }
+
+    /// Each name's jobs, in the order logged.
+    pub fn jobs_by_name(&self) -> &BTreeMap<String, Vec<Arc<CheckedJob>>> {
+        &self.jobs_by_name
+    }
+
+    /// The same for one name.
+    pub fn jobs_named(&self, name: &str) -> &[Arc<CheckedJob>] {
+        self.jobs_by_name.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    /// The charged entries that name the blob `numbers`.
+    pub fn releases_of(&self, numbers: &Hash) -> impl Iterator<Item = &ReleaseEntry> + use<'_> {
+        let charged = self.releases_by_numbers.get(numbers).into_iter().flatten();
+        charged.map(|(job, slots)| &self.jobs[job].releases[slots])
+    }
+
     /// Every distinct key.
     pub fn keys(&self) -> impl Iterator<Item = &Arc<CheckedKey>> {
         self.keys.values().map(|logged| &logged.key)
@@ -303,6 +345,13 @@ impl Catalog {
         days.flat_map(|(_, offers)| offers).filter(move |offer| offer.slots().overlaps(slots))
     }
 
+    fn add_job(&mut self, index: u64, id: Hash, logged: LoggedJob) {
+        self.jobs_by_index.insert(index, id);
+        self.jobs_by_end.insert((logged.job.slots.end, index), id);
+        self.jobs_by_name.entry(logged.job.name.clone()).or_default().push(logged.job.clone());
+        self.jobs.insert(id, logged);
+    }
+
     fn add_key(&mut self, id: Hash, key: Key) -> Result<(), Ignored> {
         let certificate = self.chips.get(&key.chip);
         // Phones may have sealed to it under the floor of an earlier build, and its releases must still sum it.
@@ -365,6 +414,10 @@ impl Catalog {
         match logged.accountant.charge(windows, release.share) {
             Charge::Accepted => {
                 logged.releases.insert(release.slots, release);
+                self.releases_by_numbers
+                    .entry(release.numbers)
+                    .or_default()
+                    .push((release.job, release.slots));
                 logged.drafters.extend(drafter.map(|drafter| (release.slots, drafter)));
             }
             Charge::Replayed => return Err(Ignored::Conflict("its range was released before")),

@@ -58,25 +58,29 @@ impl Why {
 /// Oldest first. It may take a while, and lets commands be applied between one job and the next.
 pub(crate) fn backlog(node: &Node) -> Result<Vec<Missing>, Unavailable> {
     let mut missing = Vec::new();
-    for job in node.read(|state| state.catalog.jobs().keys().copied().collect::<Vec<_>>())? {
+    let recent = |state: &State| {
+        let jobs = looked_at(state).into_iter().flat_map(|slots| state.catalog.jobs_during(slots));
+        Vec::from_iter(jobs.map(|job| job.id()))
+    };
+    for job in node.read(recent)? {
         missing.extend(node.read(|state| of_job(state, &node.shelves, &job))?);
     }
     missing.sort_by_key(|missing| missing.slots.end);
     Ok(missing)
 }
 
-/// The hashes of the charged releases' numbers.
-pub(crate) fn charged(state: &State) -> Vec<Hash> {
-    let charged = state.catalog.jobs().values().flat_map(|logged| logged.releases.values());
-    charged.map(|entry| entry.numbers).collect()
+/// The slots whose releases would be late by now, as far back as any is looked for.
+fn looked_at(state: &State) -> Option<Slots> {
+    let end = Slot::at(state.head.published.as_ref()?.time.saturating_sub(GRACE_SECONDS + ALLOWED_SECONDS));
+    Some(Slots { start: Slot(end.0.saturating_sub(OVERDUE_FOR_SLOTS)), end })
 }
 
 fn of_job(state: &State, shelves: &Shelves, job: &Hash) -> Vec<Missing> {
-    let (Some(logged), Some(published)) = (state.catalog.jobs().get(job), &state.head.published) else {
+    let (Some(logged), Some(recent @ Slots { end, .. })) = (state.catalog.jobs().get(job), looked_at(state))
+    else {
         return Vec::new();
     };
-    let end = Slot::at(published.time.saturating_sub(GRACE_SECONDS + ALLOWED_SECONDS));
-    let due = logged.job.schedule_during(Slots { start: Slot(end.0.saturating_sub(OVERDUE_FOR_SLOTS)), end });
+    let due = logged.job.schedule_during(recent);
     let missing = due.into_iter().filter(|release| release.slots.end <= end).filter_map(|release| {
         let why = match state.catalog.standing(logged, &release) {
             ReleaseStatus::NotCollected => return None,

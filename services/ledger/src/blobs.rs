@@ -5,6 +5,7 @@
 
 mod repair;
 mod shelves;
+mod unstored;
 
 use std::{sync::Arc, time::Duration};
 
@@ -24,6 +25,7 @@ pub(crate) use shelves::Shelves;
 use tlog::Hash;
 use tokio::time::timeout;
 use transport::{Method, Problem, read_body};
+pub(crate) use unstored::{Lacked, unstored_releases};
 
 use crate::{
     node::Node,
@@ -115,8 +117,7 @@ pub(crate) async fn absent_among(
     mut hashes: Vec<Hash>,
 ) -> Result<Vec<Hash>, Problem> {
     let (digest, ours) = node.shelves.list();
-    let asking = try_join_all(node.heard_peers().into_iter().map(|peer| repair::names_at(peer, digest)));
-    let theirs = asking.await.map_err(|error| too_few(Some(error)))?;
+    let theirs = names_at_peers(node, digest).await?;
     let lists = Vec::from_iter(theirs.iter().map(|names| names.as_ref().unwrap_or(&ours)).chain([&ours]));
     let copies =
         |hash: &Hash| lists.iter().filter(|names| names.binary_search(&(shelf, *hash)).is_ok()).count();
@@ -126,6 +127,12 @@ pub(crate) async fn absent_among(
     }
     hashes.retain(|hash| copies(hash) == 0);
     Ok(hashes)
+}
+
+/// For each peer that is heard, the names of its blobs, unless they have this `digest`.
+async fn names_at_peers(node: &Node, digest: Hash) -> Result<Vec<Option<Vec<Name>>>, Problem> {
+    let asking = try_join_all(node.heard_peers().into_iter().map(|peer| repair::names_at(peer, digest)));
+    asking.await.map_err(|error| too_few(Some(error)))
 }
 
 /// The blob, from the first proposer that has a sound copy.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use ledger_client::Visibility::Public;
-use protocol::{CheckedJob, Domain, Hash, Model};
+use protocol::{CheckedJob, Domain, Hash, Model, Slot};
 use tokio::time::sleep;
 
 use crate::{blobs::absent_among, node::Node, state::State};
@@ -68,9 +68,8 @@ pub(crate) fn warnings(node: &Node, state: &State) -> Vec<String> {
 }
 
 fn open_jobs(state: &State) -> impl Iterator<Item = &CheckedJob> {
-    state.catalog.jobs().values().map(|logged| &*logged.job).filter(|job| {
-        state.slot() < Some(job.slots.end) && !admission::is_retired(job, &state.config.current().retired)
-    })
+    let open = state.catalog.jobs_ending_after(state.slot().unwrap_or(Slot(0))).map(|logged| &*logged.job);
+    open.filter(|job| !admission::is_retired(job, &state.config.current().retired))
 }
 
 fn lists(job: &CheckedJob) -> impl Iterator<Item = Hash> {

@@ -84,6 +84,7 @@ pub(crate) struct Node {
     pub queue: watch::Sender<Option<mpsc::Sender<Proposal>>>,
     pub disk: watch::Sender<Disk>,
     pub shelves: Shelves,
+    pub lacked: Mutex<crate::blobs::Lacked>,
     pub lost_blobs: watch::Sender<crate::lost_blobs::LostBlobs>,
     /// Whether it has had the blobs of most proposers since it started, and so may serve.
     pub has_peers_blobs: AtomicBool,
@@ -204,6 +205,7 @@ impl Node {
             queue: watch::Sender::default(),
             disk: watch::Sender::default(),
             shelves,
+            lacked: Mutex::default(),
             lost_blobs: watch::Sender::default(),
             has_peers_blobs: AtomicBool::new(false),
             has_all_blobs: AtomicBool::new(false),

@@ -211,10 +211,8 @@ async fn put_blob(
     let reserve = Command::Reserve(blob.len());
     let (name, blob) = in_background(move || (Hash::of(&blob), blob)).await?;
     // A front may give back any number of releases that the log names.
-    let is_release = |state: &State| {
-        let mut releases = state.catalog.jobs().values().flat_map(|job| job.releases.values());
-        shelf == Visibility::Private && releases.any(|release| release.numbers == name)
-    };
+    let is_release =
+        |state: &State| shelf == Visibility::Private && state.catalog.releases_of(&name).next().is_some();
     let is_charged = caller == Party::Front && !node.read(is_release).map_err(unavailable)?;
     if is_charged && !blobs::is_known(&node, (shelf, name)).await {
         node.read(|state| state.admit(&reserve)).map_err(unavailable)??;
@@ -284,9 +282,7 @@ async fn unstored_releases(node: Shared, RawQuery(size): RawQuery) -> Result<Vec
     if node.read(|state| state.tree.size()).map_err(unavailable)? < size {
         return Err(Problem::unavailable("behind", format!("this replica has fewer than {size} entries")));
     }
-    let reader = node.clone();
-    let charged = in_background(move || reader.read(crate::backlog::charged)).await?.map_err(unavailable)?;
-    Ok(encode(&blobs::absent_among(&node, Visibility::Private, charged).await?))
+    Ok(encode(&blobs::unstored_releases(&node).await?))
 }
 
 async fn missing_releases(node: Shared) -> Result<impl IntoResponse, Problem> {
@@ -316,7 +312,9 @@ pub(crate) fn require_in_touch(node: &Node) -> Result<(), Problem> {
 }
 
 /// Keeps long work off the threads that answer requests.
-async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+pub(crate) async fn in_background<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Problem> {
     spawn_blocking(work).await.map_err(|_| Problem::unavailable("stopping", "this replica is stopping"))
 }
 

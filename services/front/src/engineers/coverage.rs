@@ -50,7 +50,9 @@ impl Logged {
     pub fn of(catalog: &Catalog, job: &CheckedJob, slots: Slots, schemas: Option<&Schemas>) -> Self {
         let schema = schemas.map(|it| &it.present);
         let in_force = schemas.map(|all| (all, all.at(catalog, job, slots)));
-        let jobs = catalog.jobs().values().map(|logged| &*logged.job);
+        // A phone's meter remembers 28 days, and its clock may be a few days out.
+        let metered = Slot(slots.start.0.saturating_sub(2 * 24 * privacy::METER_DAYS));
+        let jobs = catalog.jobs_during(Slots { start: metered, end: slots.end.plus(24) }).map(|job| &**job);
         let mut caveats = Vec::from_iter(Caveat::shared_limit(job, slots, jobs));
         caveats.extend(in_force.into_iter().flat_map(|(all, it)| all.outgrown(job, it)));
         caveats.extend(schema.and_then(|schema| Caveat::miscompiled(job, schema)));

@@ -53,7 +53,7 @@ impl Sources {
     pub fn of_coverage(catalog: &Catalog, slots: Slots) -> Self {
         let slots = Slots { end: Slot(slots.end.0.next_multiple_of(24)), ..slots };
         let near = Slots { start: Slot(slots.start.0.saturating_sub(FRESH_HOURS)), ..slots };
-        let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(near));
+        let jobs = catalog.jobs_during(near);
         let mut found = Self::default();
         for job in jobs.filter(|it| coverage::is_measured_by(it)) {
             found.add(catalog, job, near, |it| it.slots.end <= slots.end);
@@ -105,7 +105,7 @@ impl Sources {
             let is_as_old = uploads > 0 && asked.since(slots).is_some_and(|it| job.slots.start <= it);
             Some((Reverse((is_as_old, uploads, fit, job.releases[0].length, job.slots.start)), found))
         };
-        let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(slots));
+        let jobs = catalog.jobs_during(slots);
         jobs.filter_map(of).min_by_key(|it| it.0).map(|it| it.1).unwrap_or_default()
     }
 

@@ -111,7 +111,7 @@ impl Shared {
         let today = Slot::at(witnessed_time).day();
         let endorsed_days =
             |build| endorsing::days_endorsed(catalog, endorsers, Subject::Build(build), today);
-        let jobs = self.summaries(catalog, catalog.in_log_order(catalog.jobs()).map(|(_, it)| it));
+        let jobs = self.summaries(catalog, catalog.jobs_logged_from(0));
         let mut spent = BTreeMap::<_, Vec<_>>::new();
         jobs.iter().for_each(|job| spent.entry(&job.name).or_default().extend(job.spending));
         let costs: BTreeMap<_, _> =

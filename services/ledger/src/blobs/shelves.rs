@@ -30,6 +30,8 @@ struct Index {
     names: BTreeSet<Name>,
     /// The exclusive or of their hashes.
     digest: Hash,
+    /// How often one has turned out to be damaged.
+    losses: u64,
 }
 
 impl Shelves {
@@ -78,6 +80,11 @@ impl Shelves {
         self.index().digest
     }
 
+    /// While this stays the same, every blob that it had is still there.
+    pub(super) fn losses(&self) -> u64 {
+        self.index().losses
+    }
+
     /// The digest, and the names in order.
     pub(super) fn list(&self) -> (Hash, Vec<Name>) {
         let index = self.index();
@@ -93,6 +100,7 @@ impl Index {
     fn note(&mut self, name: Name, is_here: bool) {
         let is_news = if is_here { self.names.insert(name) } else { self.names.remove(&name) };
         if is_news {
+            self.losses += u64::from(!is_here);
             self.digest.0.iter_mut().zip(Hash::of(&encode(&name)).0).for_each(|(ours, byte)| *ours ^= byte);
         }
     }

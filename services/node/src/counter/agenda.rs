@@ -82,7 +82,7 @@ pub(super) struct Agenda {
     uncounted: BTreeMap<GroupId, Slot>,
     /// Keys that end by this slot are closed and have expired.
     pub keys_settled_below: Slot,
-    /// By job: no release that covers an earlier slot needs counts.
+    /// By job: no release that covers an earlier slot needs counts. A job that has ended is left out once none at all does.
     jobs_settled_below: BTreeMap<Hash, Slot>,
 }
 
@@ -159,9 +159,15 @@ impl Agenda {
                 next.keep(root, Needs::OF_A_LATE_RETRY);
             }
         }
-        for (id, logged) in catalog.jobs() {
-            let start = self.jobs_settled_below.get(id).copied().unwrap_or(Slot(0));
-            next.plan_releases(catalog, configuration, logged, Slots { start, end: finished_below });
+        let mut unsettled = self.jobs_settled_below.clone();
+        unsettled.extend(catalog.jobs_logged_from(self.read).map(|logged| (logged.job.id(), Slot(0))));
+        for (id, start) in unsettled {
+            next.plan_releases(
+                catalog,
+                configuration,
+                &catalog.jobs()[&id],
+                Slots { start, end: finished_below },
+            );
         }
         next
     }
@@ -293,7 +299,9 @@ impl Agenda {
                 }
             }
         }
-        self.jobs_settled_below.insert(job, settled_below);
+        if settled_below < logged.job.slots.end {
+            self.jobs_settled_below.insert(job, settled_below);
+        }
     }
 }
 

@@ -93,9 +93,7 @@ pub(super) fn publications(
 
 /// The entries that charged these `numbers`.
 pub(super) fn charged(catalog: &Catalog, numbers: &BTreeSet<Hash>) -> BTreeMap<Hash, ReleaseEntry> {
-    let jobs = catalog.jobs().values().filter(|_| !numbers.is_empty());
-    let entries = jobs.flat_map(|logged| logged.releases.values());
-    entries.filter(|entry| numbers.contains(&entry.numbers)).map(|entry| (entry.numbers, *entry)).collect()
+    numbers.iter().flat_map(|it| catalog.releases_of(it)).map(|entry| (entry.numbers, *entry)).collect()
 }
 
 /// Whether the numbers of a release that ended before `end` are still kept.

@@ -89,8 +89,7 @@ impl Needs {
 
     /// Spends each of those `days`, unless a release that touches it is charged, and its numbers are still `unstored`.
     pub fn spend(&mut self, catalog: &Catalog, days: Vec<Day>, unstored: &[Hash]) {
-        let charged = catalog.jobs().values().flat_map(|logged| logged.releases.values());
-        let sealed = Vec::from_iter(charged.filter(|entry| unstored.contains(&entry.numbers)));
+        let sealed = Vec::from_iter(unstored.iter().flat_map(|numbers| catalog.releases_of(numbers)));
         self.spent
             .extend(days.into_iter().filter(|day| !sealed.iter().any(|it| it.slots.overlaps(day.slots()))));
     }
