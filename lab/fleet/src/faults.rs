@@ -79,7 +79,7 @@ struct Harm {
     down: i32,
     paused: i32,
     isolated: i32,
-    /// Its disk was wiped or put back, and it has not been seen to vote since.
+    /// Its disk was wiped or put back, and it has not been seen to be ready since.
     behind: bool,
 }
 
@@ -163,7 +163,7 @@ impl Faults {
             for process in cluster.present() {
                 let (name, harm) = (&process.node().name, self.harm_to(process));
                 if harm == (Harm { behind: true, ..Harm::default() })
-                    && cluster.status(process).await.is_ok_and(|status| status.waiting_for().is_none())
+                    && cluster.status(process).await.is_ok_and(|status| status.unready_for().is_none())
                 {
                     self.harm
                         .lock()

@@ -17,7 +17,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 pub async fn freeze_ledger(cluster: &TestCluster, too_late: &CancellationToken) -> bool {
     while !too_late.is_cancelled() {
         let all = join_all(cluster.present().map(|process| cluster.status(process))).await;
-        if all.iter().all(|status| status.as_ref().is_ok_and(|status| status.waiting_for().is_none())) {
+        if all.iter().all(|status| status.as_ref().is_ok_and(|status| status.unready_for().is_none())) {
             // Or the log could grow between the look and the strike.
             cluster.with_role(Role::Ledger).for_each(Process::pause);
             sleep(PAUSE).await;

@@ -128,7 +128,7 @@ impl Cluster {
         None
     }
 
-    /// Waits until every node that was started is serving. Fails at once if one dies.
+    /// Waits until every node that was started is ready. Fails at once if one dies.
     pub async fn wait_until_ready(&self, limit: Duration) -> Result<()> {
         let deadline = Instant::now() + limit;
         loop {
@@ -138,7 +138,7 @@ impl Cluster {
             let mut complaints = Vec::new();
             for (process, status) in started.iter().zip(self.operator.statuses(nodes).await) {
                 let complaint = match status {
-                    Ok(status) => status.waiting_for().map(|what| format!("waits for {what}")),
+                    Ok(status) => status.unready_for().map(|what| format!("waits for {what}")),
                     Err(error) => Some(format!("does not answer: {error}")),
                 };
                 complaints.extend(complaint.map(|complaint| (process, complaint)));

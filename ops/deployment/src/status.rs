@@ -82,6 +82,9 @@ pub struct NodeStatus {
     pub plain_text: Option<transport::PlainText>,
     /// Of a front.
     pub front: Option<FrontStatus>,
+    /// See [`ledger::Status::is_refilling`].
+    #[serde(default)]
+    is_refilling: bool,
     /// Whether an aggregator gives receipts. It may do so before it is ready.
     #[serde(default)]
     gives_receipts: bool,
@@ -132,6 +135,11 @@ impl NodeStatus {
     /// Whether an aggregator saves uploads, though its store may not be refilled yet.
     pub fn takes_uploads(&self) -> bool {
         self.gives_receipts || self.waiting_for().is_none()
+    }
+
+    /// What keeps it from being ready, in words. Until it is, it fails `/readyz`, and no other disk of its kind may be lost.
+    pub fn unready_for(&self) -> Option<&str> {
+        self.waiting_for().or(self.is_refilling.then_some("the blobs of every other replica"))
     }
 
     /// What it is waiting for, in words. `None` means that it is serving, and voting if it is a replica.

@@ -43,6 +43,9 @@ pub struct Status {
     /// The first thing that stands between phones and a witnessed offer that names every group, in
     /// words. Only the leader knows of trouble with the witnesses.
     pub waiting_for: Option<String>,
+    /// Whether it has yet to copy the blobs of some other replica. It may serve meanwhile, but fails `/readyz`.
+    #[serde(default)]
+    pub is_refilling: bool,
     /// Whether nothing is waited for but the first day of a group that is ready.
     pub is_offer_whole: bool,
     /// If today and tomorrow have offers: the log's size when, in this slot, it last called for no more keys, offers or renewals.
@@ -102,6 +105,7 @@ impl Status {
             .into_iter()
             .chain(keepers)
             .filter(|_| replica.role == Role::Leader && stalled.is_none());
+        let is_refilling = !node.has_all_blobs.load(Relaxed);
         let problems = node
             .read_copy(|state| fault(node, state))
             .into_iter()
@@ -114,12 +118,13 @@ impl Status {
             .chain(node.read(|state| crate::lost_blobs::warnings(node, state)).unwrap_or_default())
             .chain(node.prober.problem())
             .chain(node.blob_problem.borrow().clone())
-            .chain((replica.is_serving() && !node.has_all_blobs.load(Relaxed)).then(|| REFILLING.to_owned()))
+            .chain((replica.is_serving() && is_refilling).then(|| REFILLING.to_owned()))
             .collect();
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
         Self {
             clock: node.clock.read(),
             waiting_for,
+            is_refilling,
             is_offer_whole,
             undrained_groups: node.read(undrained_groups).unwrap_or_default(),
             planned_size: node.read(|state| planned_size(node, state)).ok().flatten(),

@@ -312,10 +312,7 @@ impl System for Cluster {
     }
 
     fn is_ready(&self, server: &Server) -> bool {
-        // A ledger's replica serves before it has its peers' blobs, and fails `/readyz` until then.
-        let is_refilling = |problem: &String| problem.contains("has yet to copy the blobs");
-        let status = self.glance_at(&self.node_of(server));
-        status.is_some_and(|it| it.waiting_for().is_none() && !it.problems.iter().any(is_refilling))
+        self.glance_at(&self.node_of(server)).is_some_and(|status| status.unready_for().is_none())
     }
 
     fn load_left(&self) -> Duration {
