@@ -26,6 +26,7 @@ mod meter;
 mod mirror;
 mod overtime;
 mod pacing;
+mod past;
 mod play;
 pub mod population;
 mod prepare;

@@ -15,14 +15,20 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{https::Dialer, jobs::Jobs, mirror::Mirror, share::Share, workload::Workload};
+use crate::{
+    https::{Call, Dialer, Reply},
+    jobs::Jobs,
+    mirror::Mirror,
+    share::Share,
+    workload::Workload,
+};
 
 /// What a test build's entry says of its source.
 pub const TEST_COMMIT: &str = "test";
 
 /// Old checkpoints are drawn from this many evenly spaced points of the history. Each costs a witnessed append.
 const POINTS: u32 = 16;
-const MOST_ENTRIES_AT_ONCE: usize = 500;
+pub(crate) const MOST_ENTRIES_AT_ONCE: usize = 500;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(25);
@@ -62,6 +68,7 @@ pub async fn prepare(
     deployment: &Deployment,
     mirror: &watch::Sender<Mirror>,
     share: Share,
+    relays: &[String],
 ) -> Result<Starts> {
     let trust = deployment.trust()?;
     let early = || jobs.planned.iter().filter(|planned| planned.publish_h == 0.0);
@@ -81,6 +88,7 @@ pub async fn prepare(
     if !share.leads() {
         eprintln!("waiting for share 0 to log the first jobs");
         let newest = site.phone_that_has_seen(None, &ids).await.context("is share 0 running?")?;
+        site.wait_for_relays(relays).await?;
         return Ok(Starts { config: site.config, points: vec![newest] });
     }
     eprintln!("logging {} past entries, and the first jobs", workload.ledger.history);
@@ -89,6 +97,7 @@ pub async fn prepare(
     let store =
         async || Ok(ledger.put_blob(Visibility::Public, Bytes::from_static(b"a retired model")).await?);
     let weights = persist("store a model", store).await?;
+    crate::past::log_past_terms(workload.ledger.past_days, jobs, first, deployment).await?;
     let history = (0..workload.ledger.history).map(|number| past_entry(number, weights, first));
     let history = history.collect::<Result<Vec<_>>>()?;
     let steps = if workload.ledger.old_checkpoint > 0.0 { POINTS } else { 1 };
@@ -105,6 +114,7 @@ pub async fn prepare(
         persist(&format!("publish {}", planned.job.name), create).await?;
     }
     points.push(site.phone_that_has_seen(None, &ids).await?);
+    site.wait_for_relays(relays).await?;
     Ok(Starts { config: site.config, points })
 }
 
@@ -159,6 +169,24 @@ impl Site<'_> {
             Ok(phone.into_storage())
         };
         persist("bring a phone up to date", read).await
+    }
+
+    /// A relay reads the log a moment after the fronts, and turns away a phone that has read further. Asking it for a view
+    /// would make it hold its offer for a minute, so it is asked for a proof.
+    async fn wait_for_relays(&self, relays: &[String]) -> Result<()> {
+        let path = {
+            let catalog = &self.mirror.borrow().catalog;
+            let offer = catalog.current_offer(self.first).context("the ledger has no offer")?;
+            format!("/v1/entry/{}/{}", offer.id(), catalog.position().size())
+        };
+        for relay in relays {
+            let read = async || {
+                let reply = self.dialer.line(relay, TIMEOUT).call(Call::Get(path.clone())).await;
+                reply.and_then(Reply::for_phone).with_context(|| format!("{relay} is behind"))
+            };
+            persist("bring the relays up to date", read).await?;
+        }
+        Ok(())
     }
 
     fn size_that_holds(&self, entry: Option<Hash>, jobs: &[Hash]) -> Option<u64> {

@@ -179,7 +179,7 @@ async fn run_in(
     let memory = seconds(stale_views.map(|fault| fault.age_s).fold(0.0, f64::max));
     let mut following = JoinSet::new();
     following.spawn(Mirror::follow(mirror.clone(), deployment.clone(), deployment.ledger()?, memory));
-    let starts = prepare(&workload, &jobs, first, &deployment, &mirror, share).await?;
+    let starts = prepare(&workload, &jobs, first, &deployment, &mirror, share, &relays).await?;
     let offer = mirror.borrow().catalog.current_offer(first).context("the ledger offers nothing")?.clone();
     let stock = block_in_place(|| Stock::sign(&workload, share, &deployment, offer.offer(), jobs.end()))?;
 

@@ -338,6 +338,7 @@ impl Default for Clock {
 #[serde(default, deny_unknown_fields)]
 pub struct Ledger {
     pub history: u32,
+    pub past_days: u32,
     pub old_checkpoint: f64,
     pub no_checkpoint: f64,
     pub poll_rate: f64,
@@ -345,7 +346,7 @@ pub struct Ledger {
 
 impl Default for Ledger {
     fn default() -> Self {
-        Self { history: 100, old_checkpoint: 0.0, no_checkpoint: 0.0, poll_rate: 0.0 }
+        Self { history: 100, past_days: 0, old_checkpoint: 0.0, no_checkpoint: 0.0, poll_rate: 0.0 }
     }
 }
 
