@@ -26,6 +26,7 @@ mod revoked;
 mod roles;
 mod server;
 mod tls;
+mod warm;
 
 pub use activity::{Activity, Turn, Watched};
 pub use bearer::{BearerToken, NotABearerToken, shown_bearer};
@@ -48,6 +49,7 @@ pub use server::{
     Handler, accept, converse, serve, serve_as, serve_service, serve_tls, serve_tls_service, serve_within,
 };
 pub use tls::{Dialer, Duplex, Identity, PlainText, ServerKey, Stream};
+pub use warm::{DISTANT_FROM, keep_warm};
 
 /// What the other end of a TLS connection showed in the handshake, and proved that it holds the key of.
 #[derive(Clone, Debug, PartialEq, Eq)]

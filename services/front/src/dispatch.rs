@@ -7,6 +7,7 @@
 //! the same however little it holds. See `journal/receipts-from-nodes.md`.
 
 mod blockage;
+mod newcomers;
 mod nodes;
 
 use std::{
@@ -18,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use protocol::{
     Slot, decode, encode,
     service::{
@@ -31,7 +32,8 @@ use tokio::{
 };
 use transport::{Client, Method};
 
-use self::blockage::Blockage;
+pub use self::newcomers::Newcomer;
+use self::{blockage::Blockage, newcomers::Newcomers};
 use crate::lateness::Timings;
 
 /// After this, phones are told to retry, unless a live node has their batch.
@@ -56,10 +58,8 @@ const OVERTAKEN_BY: Duration = Duration::from_millis(75);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
 /// How often a node that was passed over is sent a spare copy of a batch, to see if it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
-/// Calls that are made side by side to keep their connections open, how often, and from what round trip on.
+/// To each distant node. When a near one fails, every batch on its way needs one.
 const WARM_CONNECTIONS: usize = 16;
-const WARM_EVERY: Duration = Duration::from_secs(5);
-const DISTANT_FROM: Duration = Duration::from_millis(15);
 /// Another triple's node gets a batch only if it is this much less late than the home's. Its counter must then fetch it from there.
 const AWAY_FROM_HOME: Duration = Duration::from_millis(100);
 /// About how much answers vary anyway.
@@ -76,6 +76,7 @@ pub struct Dispatcher {
     /// When any node last answered a reminder with the news that it has a quorum.
     heard_of_quorum: Arc<Mutex<Option<Instant>>>,
     blockage: Arc<Blockage>,
+    newcomers: Arc<Newcomers>,
 }
 
 struct Node {
@@ -128,6 +129,7 @@ impl Dispatcher {
             _reminders: Arc::default(),
             heard_of_quorum: Arc::default(),
             blockage: Arc::default(),
+            newcomers: Arc::default(),
         }
     }
 
@@ -183,13 +185,13 @@ impl Dispatcher {
     pub async fn send(&self, batch: Batch) -> Option<Vec<Outcome>> {
         let body = Bytes::from(encode(&batch));
         drop(batch);
-        for node in self.worth_probing().filter(|node| node.is_due_a_probe()) {
+        for node in self.due_a_probe(Instant::now()) {
             let (node, body) = (node.clone(), body.clone());
             tokio::spawn(async move { node.call_until(body, Instant::now() + PATIENCE).await });
         }
-        let deadline = Instant::now() + PATIENCE;
+        let (deadline, newcomer) = (Instant::now() + PATIENCE, self.for_a_newcomer());
         while Instant::now() < deadline {
-            if let Some(outcomes) = self.round(&body, deadline).await {
+            if let Some(outcomes) = newcomer.as_ref().unwrap_or(self).round(&body, deadline).await {
                 return Some(outcomes);
             }
             sleep(REFUSAL_PAUSE).await;
@@ -250,15 +252,8 @@ impl Node {
         }
     }
 
-    /// A new connection to a distant node costs two round trips, and when a near one fails, every batch on its way needs one.
     async fn keep_warm(self: Arc<Self>) {
-        loop {
-            sleep(WARM_EVERY).await;
-            let distance = self.round_trips().quickest(Instant::now());
-            if self.is_live() && distance.is_some_and(|it| it >= DISTANT_FROM) {
-                join_all((0..WARM_CONNECTIONS).map(|_| self.remind())).await;
-            }
-        }
+        transport::keep_warm(WARM_CONNECTIONS, || self.remind().map(|answer| answer.is_some())).await;
     }
 
     async fn remind(&self) -> Option<ReminderAnswer> {

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, RwLock},
+    time::Duration,
 };
 
 use configuration::Configuration;
@@ -10,7 +11,16 @@ use protocol::{CheckedJob, GroupId, service::GROUP_HEADER};
 use tokio::sync::Semaphore;
 use transport::{Client, Replicas};
 
-use crate::{Group, batcher::Batcher, dispatch::Dispatcher, public::MAX_INQUIRIES, settings::Settings};
+use crate::{
+    Group,
+    batcher::Batcher,
+    dispatch::{Dispatcher, Newcomer},
+    mirror::Mirror,
+    public::MAX_INQUIRIES,
+    settings::Settings,
+};
+
+const LOOK_FOR_NEWCOMERS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Groups {
     /// A drained group keeps its route until it is removed, since retries still come.
@@ -53,6 +63,17 @@ impl Groups {
         let follower = groups.clone();
         tokio::spawn(async move { follower.settings.watch(|| follower.reroute(&client, &dial)).await });
         groups
+    }
+
+    /// Runs for good, and has each triple that waits for its first day save its share of the others' uploads meanwhile.
+    pub async fn share_with_newcomers(self: Arc<Self>, mirror: Mirror) {
+        loop {
+            let (configuration, on_offer) = (self.configuration(), mirror.groups_on_offer());
+            let newcomer = |(home, share)| Some(Newcomer { members: self.get(home)?.members.clone(), share });
+            let newcomers = shares_of_newcomers(&configuration, &on_offer).filter_map(newcomer).collect();
+            self.to_nodes.lock().expect("no holder panics").all.set_newcomers(newcomers);
+            tokio::time::sleep(LOOK_FOR_NEWCOMERS_EVERY).await;
+        }
     }
 
     pub fn get(&self, group: GroupId) -> Option<Arc<Route>> {
@@ -134,6 +155,20 @@ impl ToNodes {
             inquiries: Semaphore::new(MAX_INQUIRIES),
         })
     }
+}
+
+/// The undrained triples that have no shard `on_offer`, each with its part of all the undrained weight.
+fn shares_of_newcomers(
+    configuration: &Configuration,
+    on_offer: &[GroupId],
+) -> impl Iterator<Item = (GroupId, f64)> {
+    let (home_of, mut weights) = (|shard| configuration.document.home_of(shard), BTreeMap::<_, f64>::new());
+    for (shard, weight) in configuration.undrained_groups() {
+        *weights.entry(home_of(shard)).or_default() += f64::from(weight.get());
+    }
+    let total: f64 = weights.values().sum();
+    weights.retain(|home, _| !on_offer.is_empty() && on_offer.iter().all(|shard| home_of(*shard) != *home));
+    weights.into_iter().map(move |(home, weight)| (home, weight / total))
 }
 
 /// Every front prefers the same nodes, so that their batches share commits.

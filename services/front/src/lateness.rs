@@ -62,8 +62,17 @@ impl Timings {
     /// How much longer than `usual` it would take.
     pub fn late_by(&self, usual: Duration, now: Instant) -> Duration {
         let last = self.last.map(|Answer { took, came }| took.saturating_sub((now - came) / CATCHES_UP_IN));
-        let oldest = self.unanswered.iter().find_map(Weak::upgrade).map(|asked| now - *asked);
-        last.max(oldest).unwrap_or_default().saturating_sub(usual)
+        last.max(self.oldest_wait(now)).unwrap_or_default().saturating_sub(usual)
+    }
+
+    /// The same, if it is not taken to have caught up until it shows that.
+    pub fn last_late_by(&self, usual: Duration, now: Instant) -> Duration {
+        self.last.map(|it| it.took).max(self.oldest_wait(now)).unwrap_or_default().saturating_sub(usual)
+    }
+
+    /// How long the oldest of its unanswered batches has waited.
+    pub fn oldest_wait(&self, now: Instant) -> Option<Duration> {
+        self.unanswered.iter().find_map(Weak::upgrade).map(|asked| now - *asked)
     }
 }
 

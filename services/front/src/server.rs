@@ -32,6 +32,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     tokio::spawn(settings.clone().follow(ledger.clone(), mirror.clone()));
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let groups = Groups::follow(config.groups, config.dial, client, settings.clone());
+    tokio::spawn(groups.clone().share_with_newcomers(mirror.clone()));
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
     let sign_in = SignIn::follow(settings.clone());
     let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };

@@ -5,7 +5,7 @@ mod calls;
 use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 
 use configuration::Configuration;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use ledger_client::unverified::last_slot_in_use;
 use protocol::{Entry, Hash, Slot};
 use register::Horizon;
@@ -17,6 +17,7 @@ use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{Instant, sleep, timeout},
 };
+use transport::{Bytes, Method, keep_warm};
 
 use self::calls::Troubles;
 use witness_client::Seat;
@@ -28,6 +29,8 @@ const TICK: Duration = Duration::from_millis(250);
 const PUBLISHING_FOR: Duration = Duration::from_secs(2);
 /// A writer that has had a batch for so long is taken to be stuck, though its probes are answered, as they are by a full disk.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
+/// To each distant store and keeper: one for every round that can begin within a round trip between regions.
+const WARM_CONNECTIONS: usize = 10;
 const LAST_MARK_PATIENCE: Duration = Duration::from_millis(500);
 
 type Answer = oneshot::Sender<Result<Fate, AppendError>>;
@@ -134,6 +137,7 @@ pub(crate) async fn run(node: Arc<Node>, appends: Appends, stop: impl Future) {
         () = write_while_a_member(&node, appends, &mut last_mark) => {}
         () = test_the_ledger(&node) => {}
         () = finish_registers(&node) => {}
+        () = keep_connections_warm(&node) => {}
         _ = stop => {}
     }
     if let Some(mark) = last_mark {
@@ -248,6 +252,32 @@ fn rests(node: &Node, Configuration { document, drained, .. }: &Configuration, s
     let is_drained = |id: NodeId| document.triple_of(id.0).map(|(triple, _)| drained.contains(&triple));
     is_drained(node.config.id) == Some(true)
         && segments.unsealed().any(|segment| is_drained(segment.open().node) == Some(false))
+}
+
+/// So that its first batches after a start or a quiet spell cross each distance only once.
+async fn keep_connections_warm(node: &Node) {
+    let greet = |seat| node.keepers.call(seat, &register::Request::Hello).map(|answer| answer.is_ok());
+    let keepers = (0..node.seats.len()).map(|seat| keep_warm(WARM_CONNECTIONS, move || greet(seat)));
+    let greet = |host: String| async move {
+        node.client.call(Method::GET, &host, "/livez", Bytes::new(), STUCK_AFTER).await.is_ok()
+    };
+    let stores = async {
+        let mut configuration = node.configuration.subscribe();
+        let mates = |it: &Configuration| {
+            Vec::from_iter(triple(node, it).into_iter().flatten().filter(|id| *id != node.config.id))
+        };
+        loop {
+            let known = mates(&configuration.borrow());
+            let hosts = known.iter().filter_map(|id| node.host_of(*id));
+            let warming =
+                join_all(hosts.map(|host| keep_warm(WARM_CONNECTIONS, move || greet(host.clone()))));
+            tokio::select! {
+                _ = warming.then(|_| std::future::pending::<()>()) => {}
+                _ = configuration.wait_for(|it| mates(it) != known).map(drop) => {}
+            }
+        }
+    };
+    tokio::join!(join_all(keepers), stores);
 }
 
 /// Has the keepers delete the registers of finished slots. One that misses this is told with the next slot.

@@ -12,19 +12,40 @@ use protocol::{
     service::{Outcome, decode_batch},
 };
 use tokio::time::{sleep, timeout};
+use transport::DISTANT_FROM;
 
 use super::{
-    AWAY_FROM_HOME, DISTANT_FROM, Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, Node, OVERTAKEN_BY,
-    PATIENCE,
+    AWAY_FROM_HOME, Dispatcher, Health, LATENESS_STEP, NODE_SILENCE, Node, OVERTAKEN_BY, PATIENCE,
+    PROBE_EVERY,
 };
+use crate::lateness::Timings;
 
 /// More would multiply the work just when all are slow. The rest have their turn once these are back.
 const MAX_PROBED_NODES: usize = 3;
+/// One node's slow answer does not show that all are slow, if another gave a quick one within this time.
+const RECENT_FOR: Duration = Duration::from_millis(100);
 
 impl Dispatcher {
-    /// Those that may be sent a spare copy of a batch, to see if they are back.
-    pub(super) fn worth_probing(&self) -> impl Iterator<Item = &Arc<Node>> {
-        self.nodes.iter().filter(|it| it.is_passed_over() && it.says_it_can_commit()).take(MAX_PROBED_NODES)
+    /// Those that are to be sent a spare copy of a batch now, to see if they are back or have caught up.
+    pub(super) fn due_a_probe(&self, now: Instant) -> impl Iterator<Item = &Arc<Node>> {
+        let passed_over = self.nodes.iter().filter(|it| it.is_passed_over() && it.says_it_can_commit());
+        let usual = self.usual(now);
+        let was_late = move |node: &&Arc<Node>| {
+            let (distance, timings) = (node.round_trips().quickest(now).unwrap_or_default(), node.timings());
+            timings.oldest_wait(now).is_none()
+                && timings.last().is_some_and(|(came, _)| now >= came + PROBE_EVERY)
+                && timings.last_late_by(usual, now) >= distance + 2 * LATENESS_STEP
+        };
+        let left_alone = self.nodes[..self.held_to_last_answer(now)].iter();
+        let left_alone =
+            left_alone.filter(|it| !it.is_passed_over() && it.says_it_can_commit()).filter(was_late);
+        passed_over.take(MAX_PROBED_NODES).filter(|it| it.is_due_a_probe()).chain(left_alone)
+    }
+
+    /// So many of the first nodes stay late until a spare copy shows otherwise. At one site, real batches find that out for a
+    /// few milliseconds each. Across regions, a fifth of a second of them would be sent before the first was overdue.
+    fn held_to_last_answer(&self, now: Instant) -> usize {
+        if self.margin(now).is_zero() { 0 } else { self.at_home }
     }
 
     /// What to allow for distance, beyond the limits for nodes that are close together. A commit across regions takes two round
@@ -37,20 +58,23 @@ impl Dispatcher {
 
     /// How long a node may have a batch that so many `others` have already. It grows when all are slow, or else copies would swamp them.
     pub(super) fn hedge_after(&self, others: usize, margin: Duration) -> Duration {
-        let last = self.nodes.iter().filter_map(|node| node.timings().last()).max();
-        (last.map_or(margin, |(_, took)| took.min(PATIENCE / 4)) + NODE_SILENCE + margin)
+        let answers = || self.nodes.iter().filter_map(|node| node.timings().last());
+        let latest = answers().map(|(came, _)| came).max();
+        let recent = answers().filter(|(came, _)| Some(*came + RECENT_FOR) >= latest).map(|(_, took)| took);
+        (recent.min().map_or(margin, |took| took.min(PATIENCE / 4)) + NODE_SILENCE + margin)
             * (1 << others.min(8))
     }
 
     /// The home's first node that is neither late nor far away takes every batch, so load spreads only as far as it must.
     pub(super) fn in_order(&self, now: Instant) -> Vec<&Node> {
-        let usual = self.usual(now);
+        let (usual, held) = (self.usual(now), self.held_to_last_answer(now));
         let distance = |node: &Node| node.round_trips().quickest(now);
         let nearest = self.nodes.iter().filter_map(|node| distance(node)).min().unwrap_or_default();
         let mut nodes = Vec::from_iter(self.nodes.iter().map(|node| &**node).enumerate());
         nodes.sort_by_cached_key(|(place, node)| {
             let further_by = distance(node).unwrap_or_default().saturating_sub(nearest);
-            let late_by = node.timings().late_by(usual, now).max(further_by)
+            let late_by = if *place < held { Timings::last_late_by } else { Timings::late_by };
+            let late_by = late_by(&node.timings(), usual, now).max(further_by)
                 + AWAY_FROM_HOME * u32::from(*place >= self.at_home);
             (
                 !node.says_it_can_commit(),
@@ -155,7 +179,7 @@ mod tests {
     }
 
     /// Notes an answer that took so many `ms`.
-    fn note(timings: &mut crate::lateness::Timings, now: Instant, ms: u64) {
+    fn note(timings: &mut Timings, now: Instant, ms: u64) {
         let asked = timings.ask(now - Duration::from_millis(ms));
         timings.answered(asked, now);
     }
@@ -194,6 +218,25 @@ mod tests {
             [at_first, wait()]
         };
         assert_eq!([waits([1, 70, 70], 144), waits([1, 2, 2], 8)], [[340, 344], [60, 68]]);
+    }
+
+    #[test]
+    fn across_regions_a_slow_node_gets_only_spare_copies_until_one_is_answered_in_time() {
+        let start = Instant::now();
+        let dispatcher = triples(start, [1, 70, 70]);
+        let answer = |node: usize, at, ms| note(&mut dispatcher.nodes[node].timings(), at, ms);
+        let look = |now| {
+            let probed = String::from_iter(dispatcher.due_a_probe(now).map(|it| &it.address[..]));
+            let hedge_ms = dispatcher.hedge_after(0, Duration::ZERO).as_millis();
+            (dispatcher.in_order(now)[0].address.clone(), probed, hedge_ms)
+        };
+        [(0, 144), (1, 214), (0, 360)].into_iter().for_each(|(node, ms)| answer(node, start, ms));
+        assert_eq!(look(start), ("e".into(), "".into(), 214 + 60));
+        let later = start + Duration::from_secs(3);
+        answer(1, later, 214);
+        assert_eq!(look(later), ("e".into(), "d".into(), 214 + 60));
+        answer(0, later, 144);
+        assert_eq!(look(later), ("d".into(), "".into(), 144 + 60));
     }
 
     #[tokio::test]
