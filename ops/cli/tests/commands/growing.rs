@@ -6,7 +6,7 @@ use crate::{site::eventually, stage::Stage};
 
 #[test]
 fn an_added_triple_saves_uploads_days_before_its_own_shard_is_offered() {
-    let stage = Stage::serving("--relay off");
+    let stage = Stage::serving("");
     let (deployment, runtime) = (stage.site.deployment(), &stage.runtime);
     let survey = || runtime.block_on(Survey::of(&deployment)).unwrap();
     let added = runtime.block_on(survey().add_group(&[], Default::default())).unwrap().id;
