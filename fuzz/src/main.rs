@@ -11,12 +11,14 @@ mod entries;
 mod gateway;
 mod hardware;
 mod inquiries;
+mod key_shares;
 mod log;
 mod nodes;
 mod operator;
 mod phones;
 mod registers;
 mod segments;
+mod signatures;
 mod state_machine;
 mod text;
 mod tokens;
@@ -56,6 +58,9 @@ const TARGETS: &[Target] = &[
     ("gateway", gateway::seeds, gateway::requests),
     ("uploads", uploads::batch_seeds, uploads::batches),
     ("tokens", tokens::seeds, tokens::tokens),
+    ("rsa-powers", signatures::power_seeds, signatures::powers),
+    ("rsa-signing", signatures::signing_seeds, signatures::signing),
+    ("ml-kem", key_shares::seeds, key_shares::encapsulations),
     ("node-requests", nodes::request_seeds, nodes::requests),
     ("node-counts", nodes::count_seeds, nodes::counts),
     ("records", uploads::record_seeds, uploads::records),

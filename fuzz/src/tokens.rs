@@ -55,6 +55,9 @@ fn token(bytes: &[u8]) -> bool {
     static TERMS: LazyLock<TokenTerms> = LazyLock::new(|| TokenTerms::new(&vector("challenge"), &KEY));
     let genuine = vector("token");
     assert_eq!(TERMS.check(bytes).is_some(), bytes == genuine);
+    // Enough for vector lanes, which must agree with the library.
+    let together = TERMS.check_all(&[bytes, &genuine].repeat(5));
+    assert!(together.iter().map(Option::is_some).eq([bytes == genuine, true].repeat(5)));
     bytes.len() == genuine.len()
 }
 

@@ -143,11 +143,14 @@ impl Enclave {
         let mut bytes = Zeroizing::new(Vec::with_capacity(uploads.len() * Records::stride(offer)));
         let mut senders = Vec::with_capacity(uploads.len());
         let opener = Opener::new(&key.secret, &self.hardware.identity().trust, &header);
-        for (place, upload) in zip(places, opener.open_all(&uploads)) {
+        let opened = opener.open_all(&uploads);
+        let tokens = Vec::from_iter(opened.iter().flatten().map(|upload| &upload.plaintext[record_bytes..]));
+        let mut tokens = terms.map(|terms| terms.check_all(&tokens)).into_iter().flatten();
+        for (place, upload) in zip(places, opened) {
             let Ok(mut upload) = upload else { continue };
-            classify(&mut upload.plaintext[..record_bytes]);
-            let (record, token) = upload.plaintext.split_at(record_bytes);
-            let token = terms.and_then(|terms| terms.check(token)).filter(is_ours);
+            let record = &mut upload.plaintext[..record_bytes];
+            classify(record);
+            let token = tokens.next().flatten().filter(is_ours);
             if terms.is_some() && token.is_none() {
                 outcomes[place] = Outcome::Receipt(upload.receipt_key.write(Verdict::Refused));
                 continue;

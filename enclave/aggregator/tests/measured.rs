@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
-const MEASURED: &str = "aggregator attest constant-time counting id-table privacy protocol tlog x25519-batch";
+const MEASURED: &str =
+    "aggregator attest constant-time counting id-table privacy protocol rsa-batch tlog x25519-batch";
 
 /// The libraries that a measured crate may name.
 const LIBRARIES: &str = "aws-lc-rs base64 bytes chacha20 hashbrown hex hmac libm ml-kem postcard rustix rustls \
@@ -16,6 +17,9 @@ const UNSAFE: &[&str] = &[
     "constant-time/src",
     "deployment/src/process.rs",
     "issuer/src/rsa.rs",
+    "key-exchange/src/ml_kem",
+    "rsa-batch/src/vector",
+    "rsa-signing/src/lanes.rs",
     "sdk/src/web/host.rs",
     "x25519-batch/src/vector",
     "power-cut/src/intercept.rs",

@@ -11,7 +11,7 @@
 //! aggregator links one day to another. Blinding is for phones and signing for the issuer.
 //! A finished token is a plain RSA-PSS signature, so checking one takes no secret.
 
-use std::fmt;
+use std::{fmt, iter::zip, sync::OnceLock};
 
 use aws_lc_rs::signature::{ParsedPublicKey, RSA_PSS_2048_8192_SHA384};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
@@ -30,6 +30,8 @@ pub const TOKENS_PATH: &str = "/v1/tokens";
 
 const TYPE: [u8; 2] = [0, 2];
 const MESSAGE_BYTES: usize = 2 + 32 + 32 + 32;
+/// Fewer tokens are checked more quickly one by one.
+const FEWEST_IN_LANES: usize = 4;
 const ISSUER_NAME: &[u8] = b"tally";
 
 /// The DER of RFC 9578, section 6.5, up to the `RSAPublicKey`. It names PSS with SHA-384 and 48 bytes of salt.
@@ -58,6 +60,8 @@ pub struct TokenTerms {
     key_id: Hash,
     /// `None` if the library refuses the modulus. Then no token is good.
     key: Option<ParsedPublicKey>,
+    issuer: IssuerKey,
+    lanes: OnceLock<Option<rsa_batch::Key>>,
 }
 
 /// A token that meets its [`TokenTerms`]. Whether it has been spent is for a group's state to say.
@@ -132,7 +136,8 @@ impl TokenTerms {
     /// Parses the key, so keep the result for as many tokens as there are. See [`token_challenge`].
     pub fn new(challenge: &[u8], key: &IssuerKey) -> Self {
         let parsed = ParsedPublicKey::new(&RSA_PSS_2048_8192_SHA384, key.pkcs1());
-        Self { challenge: Hash::of(challenge), key_id: key.id(), key: parsed.ok() }
+        let (issuer, lanes) = (key.clone(), OnceLock::new());
+        Self { challenge: Hash::of(challenge), key_id: key.id(), key: parsed.ok(), issuer, lanes }
     }
 
     /// What is signed. A token is this and then the signature.
@@ -142,12 +147,30 @@ impl TokenTerms {
 
     /// `None` if `token` is malformed or forged, or is for another run, deployment or key.
     pub fn check(&self, token: &[u8]) -> Option<CheckedToken> {
-        let (message, signature) = token.split_at_checked(MESSAGE_BYTES)?;
-        let nonce = *message[TYPE.len()..].first_chunk()?;
-        if message != self.message(&nonce) || signature.len() != RSA_BYTES {
-            return None;
-        }
-        self.key.as_ref()?.verify_sig(message, signature).ok().map(|()| CheckedToken { nonce })
+        let (message, signature) = token.split_last_chunk::<RSA_BYTES>()?;
+        self.check_message(message)
+            .filter(|_| self.key.iter().any(|key| key.verify_sig(message, signature).is_ok()))
+    }
+
+    /// [`check`](Self::check) for each of `tokens`, at under half the cost if the processor can take several at once.
+    pub fn check_all(&self, tokens: &[&[u8]]) -> Vec<Option<CheckedToken>> {
+        let lanes =
+            || self.lanes.get_or_init(|| rsa_batch::Key::supported(self.issuer.modulus()).next()).as_ref();
+        let Some(lanes) = (tokens.len() >= FEWEST_IN_LANES && self.key.is_some()).then(lanes).flatten()
+        else {
+            return tokens.iter().map(|token| self.check(token)).collect();
+        };
+        let signed = Vec::from_iter(tokens.iter().map(|it| it.split_last_chunk().unwrap_or((&[], &[0; _]))));
+        let are_genuine = lanes.verify_all(&signed);
+        zip(signed, are_genuine)
+            .map(|(it, is_genuine)| self.check_message(it.0).filter(|_| is_genuine))
+            .collect()
+    }
+
+    /// What a token with this `message` is, if its signature is good.
+    fn check_message(&self, message: &[u8]) -> Option<CheckedToken> {
+        let nonce = *message.get(TYPE.len()..)?.first_chunk()?;
+        (message == self.message(&nonce)).then_some(CheckedToken { nonce })
     }
 }
 

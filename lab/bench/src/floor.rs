@@ -150,7 +150,13 @@ fn open_us(sizes: Sizes) -> Result<f64> {
 fn token_us() -> Result<f64> {
     let terms = TokenTerms::new(b"floor", &MINT.key);
     let token = MINT.token(&terms, &rand::random());
-    fastest(|| (0..BATCH).try_for_each(|_| terms.check(&token).map(drop).context("a good token was refused")))
+    let tokens = Vec::from_iter((0..BATCH).map(|_| &token[..]));
+    fastest(|| {
+        terms
+            .check_all(&tokens)
+            .into_iter()
+            .try_for_each(|it| it.map(drop).context("a good token was refused"))
+    })
 }
 
 fn signature_us() -> Result<f64> {

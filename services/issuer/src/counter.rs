@@ -90,7 +90,8 @@ impl Counter {
                 return Ok(("already_issued", response));
             }
         };
-        let signature = Bytes::copy_from_slice(&key.blind_sign(&request.blinded).ok_or_else(no_key)?);
+        let signature =
+            Bytes::copy_from_slice(&key.blind_sign_in_company(&request.blinded).await.ok_or_else(no_key)?);
         Ok((outcome, respond("application/private-token-response", "no-store", signature)))
     }
 

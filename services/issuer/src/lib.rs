@@ -15,6 +15,7 @@ mod register;
 mod rsa;
 mod run_key;
 mod server;
+mod signing;
 mod tags;
 
 pub use accounts::{Accounts, credential};

@@ -9,6 +9,7 @@ use std::ptr::{NonNull, null, null_mut};
 
 use aws_lc_sys as c;
 use protocol::RSA_BYTES;
+use zeroize::Zeroizing;
 
 const EXPONENT: u32 = 65_537;
 const NO_PADDING: i32 = 3;
@@ -36,6 +37,15 @@ pub fn is_suitable_prime(candidate: &Half) -> bool {
     succeed(unsafe { c::BN_primality_test(&mut prime, number.raw(), 0, scratch.raw(), 1, null_mut()) });
     // SAFETY: the pointer is live.
     prime == 1 && unsafe { c::BN_mod_word(number.raw(), EXPONENT.into()) } != 1
+}
+
+/// The inverse of the public exponent, modulo one less than a [suitable](is_suitable_prime) `prime`.
+pub fn private_exponent(prime: &Half) -> Zeroizing<Half> {
+    let exponent = Number::from(&EXPONENT.to_be_bytes()).inverse(&Number::from(prime).minus(1));
+    let mut bytes = Zeroizing::new([0; _]);
+    // SAFETY: the number is live, and the length is the buffer's.
+    succeed(unsafe { c::BN_bn2bin_padded(bytes.as_mut_ptr(), size_of::<Half>(), exponent.raw()) });
+    bytes
 }
 
 impl PrivateKey {

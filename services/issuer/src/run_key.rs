@@ -9,12 +9,13 @@ use zeroize::Zeroizing;
 
 use crate::{
     line::Line,
-    rsa::{Half, PrivateKey, is_suitable_prime},
+    rsa::{Half, is_suitable_prime},
+    signing::Signing,
 };
 
 /// The issuer's secrets for one run.
 pub struct RunKey {
-    private: PrivateKey,
+    private: Signing,
     public: IssuerKey,
     secret: hmac::Key,
 }
@@ -29,7 +30,7 @@ impl RunKey {
         let mut primes =
             (0..).map(|index| candidate(&secret, index)).filter(|number| is_suitable_prime(number));
         let [p, q] = [(); 2].map(|()| primes.next().expect("there is no end of primes"));
-        let private = PrivateKey::new([&p, &q]);
+        let private = Signing::new([&p, &q]);
         let public = IssuerKey::new(&private.modulus()).expect("both primes begin with two ones");
         Self { private, public, secret }
     }
@@ -41,7 +42,12 @@ impl RunKey {
 
     /// BlindSign of RFC 9474. A number always gets the same answer. `None` if it is 0, or not below the modulus.
     pub fn blind_sign(&self, blinded: &[u8; RSA_BYTES]) -> Option<[u8; RSA_BYTES]> {
-        self.private.sign_raw(blinded)
+        self.private.sign_all(&[blinded]).pop()?
+    }
+
+    /// The same, at less cost if other tasks ask at the same moment.
+    pub async fn blind_sign_in_company(&self, blinded: &[u8; RSA_BYTES]) -> Option<[u8; RSA_BYTES]> {
+        self.private.sign_in_company(blinded).await
     }
 
     /// What the register holds of a request. Without the seed it names nobody, and nobody can choose its place.

@@ -118,6 +118,21 @@ fn no_changed_bit_other_length_day_deployment_or_key_passes() {
 }
 
 #[test]
+fn tokens_that_are_checked_together_fare_as_each_does_alone() {
+    let (terms, mut tokens) = (terms(&trust().digest(), DAY), Vec::new());
+    let good = [1, 2, 3].map(|number| token(&[number; 32], number));
+    for bit in 0..8 * TOKEN_BYTES {
+        let mut changed = good[0].clone();
+        changed[bit / 8] ^= 1 << (bit % 8);
+        tokens.extend([changed, good[bit % 3].clone(), good[0][..bit / 8].to_vec()]);
+    }
+    let together = terms.check_all(&Vec::from_iter(tokens.iter().map(Vec::as_slice)));
+    let lot = |token: Option<protocol::CheckedToken>| token.map(|it| it.lot(DAY));
+    assert_eq!(together.iter().flatten().count(), 8 * TOKEN_BYTES);
+    assert!(together.into_iter().map(lot).eq(tokens.iter().map(|token| lot(terms.check(token)))));
+}
+
+#[test]
 fn a_second_signature_of_one_nonce_is_the_same_token() {
     let (terms, nonce) = (terms(&trust().digest(), DAY), std::array::from_fn(|at| at as u8));
     let tokens = [1, 2].map(|salt| token(&nonce, salt));

@@ -4,10 +4,9 @@
 //!
 //! Two classes of input are timed in random order. Welch's t above about 4.5 means that they differ.
 
-use std::{
-    hint::black_box,
-    time::{Duration, Instant},
-};
+mod welch;
+
+use std::{hint::black_box, time::Duration};
 
 use rand::random;
 use x25519_batch::{Backend, Point, Secret};
@@ -50,24 +49,7 @@ fn compare(
     let inputs: Vec<_> = (0..SAMPLES).map(|_| if random() { (0, first()) } else { (1, second()) }).collect();
     let time = |(class, (scalar, peers)): &(u32, Input)| {
         let (secret, peers) = (Secret::new(scalar), black_box(*peers));
-        let start = Instant::now();
-        black_box(backend.agree_all(&secret, &peers));
-        (start.elapsed() + planted * *class, *class)
+        (welch::time(|| backend.agree_all(&secret, &peers)) + planted * *class, *class)
     };
-    let mut samples: Vec<_> = inputs.iter().map(time).collect();
-
-    // Interruptions make a long tail that would hide a small difference, so try several cuts.
-    samples.sort_by_key(|(time, _)| *time);
-    let cuts = [25, 50, 75, 90, 99].map(|percent| welch(&samples[..SAMPLES * percent / 100]).abs());
-    println!("{what:<40} largest |t| {:.1}", cuts.into_iter().fold(0.0, f64::max));
-}
-
-fn welch(samples: &[(Duration, u32)]) -> f64 {
-    let [(mean_0, error_0), (mean_1, error_1)] = [0, 1].map(|class| {
-        let times = samples.iter().filter(|sample| sample.1 == class).map(|sample| sample.0.as_secs_f64());
-        let n = times.clone().count() as f64;
-        let mean = times.clone().sum::<f64>() / n;
-        (mean, times.map(|time| (time - mean).powi(2)).sum::<f64>() / (n - 1.0) / n)
-    });
-    (mean_0 - mean_1) / (error_0 + error_1).sqrt()
+    println!("{what:<40} largest |t| {:.1}", welch::largest_t(inputs.iter().map(time).collect()));
 }

@@ -1,0 +1,153 @@
+//! The private operation, with p in the even lanes and q in the odd ones. A name that ends in `_r` is in Montgomery's form.
+
+#![allow(unsafe_code)]
+
+use std::{array::from_fn, hint::black_box, sync::Mutex};
+
+use rsa_batch::{Moduli, Vector};
+use zeroize::{zeroize_flat_type, zeroize_stack};
+
+use crate::{Half, Number, Parts, Sign};
+
+/// About twice what the code uses when it is optimised.
+const STACK_BYTES: usize = 192 << 10;
+
+/// A prime has `H` limbs, and the modulus `N`.
+struct Private<V, const H: usize, const N: usize> {
+    key: Key<V, H, N>,
+    /// A number to multiply by, and what undoes that once both are signed. Each use squares them.
+    blinding_r: Mutex<[[V; H]; 2]>,
+}
+
+struct Key<V, const H: usize, const N: usize> {
+    primes: Moduli<V, H>,
+    exponents: [Half; 2],
+    /// Multiplying the upper half of a number by this gives it its weight of 2^1024, in Montgomery's form.
+    upper_weight: [V; H],
+    modulus: Moduli<V, N>,
+    /// One modulo the lane's own prime, and zero modulo the other.
+    basis_r: [V; N],
+}
+
+pub(crate) fn new<V: Vector, const H: usize, const N: usize>(parts: &Parts<'_>) -> Option<Box<dyn Sign>> {
+    let private = is_x86_feature_detected!("avx2").then(|| Private::<V, H, N>::new(parts)).flatten();
+    zeroize_stack::<STACK_BYTES>();
+    Some(private?)
+}
+
+impl<V: Vector, const H: usize, const N: usize> Private<V, H, N> {
+    /// It is never inlined, so that its caller can wipe its stack.
+    #[inline(never)]
+    fn new(parts: &Parts<'_>) -> Option<Box<Self>> {
+        let (primes, modulus) = (Moduli::<V, H>::new(&parts.primes)?, Moduli::<V, N>::new(&[parts.modulus])?);
+        let (exponents, [p, q]) = (parts.exponents.map(|it| *it), parts.primes);
+        let to_r = |x: &[V; H]| primes.times(x, &primes.r_squared);
+        let two_to_the_1024: [u8; 129] = from_fn(|at| u8::from(at == 0));
+        let upper_weight = to_r(&to_r(&Moduli::load(&[&two_to_the_1024])));
+
+        // By Fermat, x^(p - 1) is one modulo p, and x^(p - 2) is the inverse of x.
+        let others_r = modulus.times(&Moduli::load(&[q, p]), &modulus.r_squared);
+        let basis_r = power(&modulus, &others_r, &[minus(p, 1), minus(q, 1)]);
+        let blind_r = to_r(&Moduli::load(&[parts.random]));
+        let unblind_r = power(&primes, &power(&primes, &blind_r, &exponents), &[minus(p, 2), minus(q, 2)]);
+        let key = Key { primes, exponents, upper_weight, modulus, basis_r };
+        Some(Box::new(Self { key, blinding_r: Mutex::new([blind_r, unblind_r]) }))
+    }
+
+    /// A pair for each number, of which none is ever used again.
+    fn next_blinding(&self) -> [[V; H]; 2] {
+        let mut state = self.blinding_r.lock().expect("no holder panics");
+        let mut next = *state;
+        for number in 0..self.at_once() {
+            *state = state.each_ref().map(|x| self.key.primes.square(x));
+            for (next, state) in next.as_flattened_mut().iter_mut().zip(state.as_flattened()) {
+                *next =
+                    V::from_fn(|lane| if lane / 2 == number { state.lane(lane) } else { next.lane(lane) });
+            }
+        }
+        next
+    }
+
+    #[inline(never)]
+    fn sign_on_the_stack(&self, numbers: &[&Number], signatures: &mut Vec<Number>) {
+        let Key { primes, exponents, upper_weight, modulus, basis_r } = &self.key;
+        let half = |which: usize| {
+            let halves: [&Half; 8] = from_fn(|lane| &numbers[lane / 2 % numbers.len()].as_chunks().0[which]);
+            Moduli::<V, H>::load(&halves)
+        };
+        let x_r =
+            Moduli::add(&primes.times(&half(0), upper_weight), &primes.times(&half(1), &primes.r_squared));
+        let [blind_r, unblind_r] = self.next_blinding();
+        let root_r = primes.times(&power(primes, &primes.times(&x_r, &blind_r), exponents), &unblind_r);
+        let root = primes.times(&root_r, &Moduli::load(&[&[1]]));
+
+        // The Chinese remainder theorem: each number's two lanes add up to its signature.
+        let widened = from_fn(|at| root.get(at).copied().unwrap_or(V::from_fn(|_| 0)));
+        let part = modulus.reduce(&modulus.times(&widened, basis_r));
+        let other_part = part.map(|limb| V::from_fn(|lane| limb.lane(lane ^ 1)));
+        let sum = modulus.reduce(&Moduli::add(&part, &other_part));
+        signatures.extend((0..numbers.len()).map(|number| Moduli::store(&sum, 2 * number)));
+    }
+}
+
+impl<V: Vector, const H: usize, const N: usize> Sign for Private<V, H, N> {
+    fn at_once(&self) -> usize {
+        V::LANES / 2
+    }
+
+    fn sign(&self, numbers: &[&Number], signatures: &mut Vec<Number>) {
+        self.sign_on_the_stack(numbers, signatures);
+        zeroize_stack::<STACK_BYTES>();
+    }
+}
+
+impl<V, const H: usize, const N: usize> Drop for Private<V, H, N> {
+    fn drop(&mut self) {
+        let blinding = self.blinding_r.get_mut().unwrap_or_else(|poisoned| poisoned.into_inner());
+        // SAFETY: both hold only integers and vectors of them, and are not used again.
+        unsafe {
+            zeroize_flat_type(&raw mut self.key);
+            zeroize_flat_type(blinding);
+        }
+    }
+}
+
+/// Raises the even lanes to the first of `exponents`, and the odd ones to the second, four bits at a time.
+fn power<V: Vector, const N: usize>(moduli: &Moduli<V, N>, base_r: &[V; N], exponents: &[Half; 2]) -> [V; N] {
+    let mut table = [moduli.times(&Moduli::load(&[&[1]]), &moduli.r_squared); 16];
+    (1..16).for_each(|at| table[at] = moduli.times(&table[at - 1], base_r));
+    let mut result = table[0];
+    for at in 0..2 * size_of::<Half>() {
+        let digits = V::from_fn(|lane| u64::from(exponents[lane % 2][at / 2] >> (4 - at % 2 * 4) & 15));
+        let squared = moduli.square(&moduli.square(&moduli.square(&moduli.square(&result))));
+        // SAFETY: `new` has found AVX2.
+        result = moduli.times(&squared, &unsafe { select(&table, digits) });
+    }
+    result
+}
+
+/// The entry that each lane's digit names. It reads them all.
+#[target_feature(enable = "avx2")]
+fn select<V: Vector, const N: usize>(table: &[[V; N]; 16], digits: V) -> [V; N] {
+    let mask = |entry: usize| {
+        V::from_fn(|lane| ((digits.lane(lane) ^ entry as u64).wrapping_sub(1) >> 63).wrapping_neg())
+    };
+    // Hidden from the compiler, which might otherwise branch on them.
+    let masks: [V; 16] = black_box(from_fn(mask));
+    let mut chosen = [V::from_fn(|_| 0); N];
+    for (entry, mask) in table.iter().zip(masks) {
+        for (chosen, limb) in chosen.iter_mut().zip(entry) {
+            *chosen = V::from_fn(|lane| chosen.lane(lane) | limb.lane(lane) & mask.lane(lane));
+        }
+    }
+    chosen
+}
+
+fn minus(number: &Half, small: u8) -> Half {
+    let (mut result, mut carry) = (*number, -i16::from(small));
+    for byte in result.iter_mut().rev() {
+        let sum = carry.wrapping_add(i16::from(*byte));
+        (*byte, carry) = (sum as u8, sum >> 8);
+    }
+    result
+}
