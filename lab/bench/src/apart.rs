@@ -190,6 +190,7 @@ impl Agreement {
             fronts: 0,
             whole_day: false,
             tokens: false,
+            days_per_token: protocol::RunLength::DEFAULT,
         })
     }
 

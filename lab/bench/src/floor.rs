@@ -12,22 +12,21 @@ use std::{
 
 use anyhow::{Context, Result};
 use aws_lc_rs::{
-    kem::{DecapsulationKey, ML_KEM_768},
     rand::SystemRandom,
     signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair, Ed25519KeyPair},
 };
 use issuer::RunKey;
 use platform::Seed;
 use protocol::{
-    Day, Hash, Header, Opener, RSA_BYTES, SecretKey, Slot, TokenTerms, UPLOAD_OVERHEAD_BYTES, Upload,
-    UploadSecret, Verdict, seal,
+    Day, Hash, Header, Opener, RSA_BYTES, Slot, TokenTerms, UPLOAD_OVERHEAD_BYTES, Upload, UploadSecret,
+    Verdict, seal,
 };
+use rustls::crypto::aws_lc_rs::kx_group::{X25519, X25519MLKEM768};
 use serde::Serialize;
 
 use crate::{
     Mode, Scenario, Tls,
     cores::{run_on, thread_cpu_us},
-    issuing::FETCHES_PER_CHECK_IN,
     mint::MINT,
     returning::Sizes,
 };
@@ -57,6 +56,7 @@ pub struct Floor {
 impl Floor {
     pub(crate) async fn measure(scenario: &Scenario, sizes: Sizes) -> Result<Self> {
         let Scenario { mode, tls, tokens, .. } = *scenario;
+        let fetches_each = scenario.fetches_per_check_in();
         run_on(scenario.cores.servers[0], async move || {
             let mut floor = Self { open: open_us(sizes)?, ..Self::default() };
             if mode == Mode::Direct {
@@ -64,7 +64,7 @@ impl Floor {
             }
             if tokens {
                 floor.token = token_us()?;
-                floor.issuer = (signature_us()? + floor.kernel + floor.handshake) * FETCHES_PER_CHECK_IN;
+                floor.issuer = (signature_us()? + floor.kernel + floor.handshake) * fetches_each;
             }
             Ok(floor)
         })
@@ -113,17 +113,15 @@ fn kernel_us(tls: Tls, sizes: Sizes) -> Result<f64> {
 }
 
 fn handshake_us(tls: Tls) -> Result<f64> {
-    let (secrets, peer): ([_; BATCH], _) = (rand::random(), SecretKey::new(&rand::random()).public().0);
+    let phone = if tls == Tls::Phone { X25519MLKEM768 } else { X25519 }.start()?;
     let (p256, ed25519) =
         (EcdsaKeyPair::generate(&ECDSA_P256_SHA256_ASN1_SIGNING)?, Ed25519KeyPair::generate()?);
-    let (ml_kem, transcript) = (DecapsulationKey::generate(&ML_KEM_768)?.encapsulation_key()?, [0; 130]);
+    let transcript = [0; 130];
     fastest(|| {
-        black_box(x25519_batch::exchange_all(&secrets, &[peer; BATCH]));
+        black_box(key_exchange::answer_all(&[(phone.group(), phone.pub_key()); BATCH]));
         for _ in 0..BATCH {
             match tls {
-                Tls::Phone => {
-                    _ = black_box((ml_kem.encapsulate()?, p256.sign(&SystemRandom::new(), &transcript)?))
-                }
+                Tls::Phone => _ = black_box(p256.sign(&SystemRandom::new(), &transcript)?),
                 Tls::Light => _ = black_box(ed25519.sign(&transcript)),
             }
         }
@@ -161,8 +159,8 @@ fn token_us() -> Result<f64> {
 
 fn signature_us() -> Result<f64> {
     let key = RunKey::derive(&Seed::generate(), Day(0));
-    let sign = |_| key.blind_sign(&[0x55; RSA_BYTES]).map(drop).context("a good request was not signed");
-    fastest(|| (0..BATCH).try_for_each(sign))
+    let is_signed = |it: Option<_>| it.map(drop).context("a good request was not signed");
+    fastest(|| key.blind_sign_all(&[&[0x55; RSA_BYTES]; BATCH]).into_iter().try_for_each(is_signed))
 }
 
 /// The least that `batch` took for each phone.

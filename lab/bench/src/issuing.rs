@@ -9,12 +9,9 @@ use bytes::Bytes;
 use deployment::Deployment;
 use fleet::https::Call;
 use platform::Seed;
-use protocol::{Day, RSA_BYTES, RunLength, TOKENS_PATH, TokenRequest};
+use protocol::{Day, RSA_BYTES, TOKENS_PATH, TokenRequest};
 
 use crate::{Scenario, collection::patiently, route::Route};
-
-/// A phone fetches one token for each run of days, and checks in on each of those days.
-pub(crate) const FETCHES_PER_CHECK_IN: f64 = 1.0 / RunLength::DEFAULT.days() as f64;
 
 /// A real issuer, ready to sign.
 pub(crate) struct Issuing {
@@ -26,6 +23,7 @@ pub(crate) struct Issuing {
 /// One thread's way to ask it.
 pub(crate) struct Fetcher {
     pub route: Route,
+    pub per_check_in: f64,
     run: Day,
     short_key_id: u8,
     accounts_seed: Seed,
@@ -44,6 +42,7 @@ impl Issuing {
         let addresses = vec![deployment.issuer()?.context("there is no issuer")?];
         Ok(Fetcher {
             route: Route::new(scenario.mode, scenario.tls.dialer(deployment)?, addresses),
+            per_check_in: scenario.fetches_per_check_in(),
             run: self.run,
             short_key_id: self.short_key_id,
             accounts_seed: deployment.accounts_seed()?,

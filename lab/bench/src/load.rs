@@ -36,7 +36,7 @@ use crate::{
     Fault, Mode, Relay, Scenario,
     collection::{Collection, PATIENCE},
     cores::{never_wait_to_be_woken, thread_cpu_us},
-    issuing::{FETCHES_PER_CHECK_IN, Fetcher, Issuing},
+    issuing::{Fetcher, Issuing},
     results::Results,
     returning::WholePhones,
     route::{Route, TURNED_AWAY},
@@ -244,7 +244,7 @@ impl Ready {
         let cpu_at_start = thread_cpu_us();
         let end = start + Duration::from_secs_f64(phases.iter().map(|phase| phase.seconds).sum());
         let (mut check_ins, mut from, mut busiest) = (JoinSet::new(), start, 0.0);
-        let fetches_each = if self.fetcher.is_some() { FETCHES_PER_CHECK_IN } else { 0.0 };
+        let fetches_each = self.fetcher.as_ref().map_or(0.0, |fetcher| fetcher.per_check_in);
         let is_bounded = matches!(self.retries, Retries::UntilSaved | Retries::Backoff);
         for Phase { rate, seconds } in phases {
             let cpu_before = thread_cpu_us();

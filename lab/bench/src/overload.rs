@@ -21,7 +21,7 @@ use crate::{
 const BEFORE: usize = 2;
 const AFTER: usize = 10;
 /// The same, if phones retry, and so leave a backlog.
-const AFTER_RETRIES: usize = 45;
+const AFTER_RETRIES: usize = 75;
 
 /// What the servers did with more than their capacity. Latencies are of the check-ins that were due during the rush.
 #[derive(Clone, Debug, Serialize)]

@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
 use protocol::{
     Slots, Verdict, decode, encode,
-    service::{Batch, Outcome, UPLOADS_PATH},
+    service::{BEGUN_HEADER, Batch, Outcome, UPLOADS_PATH},
 };
 use transport::{Client, Method, Party, Replicas};
 
@@ -41,7 +41,10 @@ pub(crate) async fn preload(
     let cores = scenario.cores.phones.repeat(2);
     let senders = cores.iter().zip(0..batches).map(|(core, first)| {
         addresses.rotate_left(1);
-        let group = Replicas::new(Client::holding(token.shown_to(Party::Aggregator)), addresses.clone());
+        // A node takes uploads for a slot that is ahead of its own time only on a front's word that it has begun.
+        let last = slots.start.plus(slots.len() - 1);
+        let client = Client::holding(token.shown_to(Party::Aggregator)).with_header(BEGUN_HEADER, last.0);
+        let group = Replicas::new(client, addresses.clone());
         let (workload, catalog, progress) = (workload.clone(), stage.catalog.clone(), progress.clone());
         let (trust, scenario) = (trust.clone(), scenario.clone());
         let ours = (first..batches).step_by(cores.len());

@@ -17,6 +17,8 @@ pub struct Measured {
     pub relay: bool,
     /// How they did.
     pub relay_variant: Relay,
+    /// For how many days a token was good. The issuer's cost falls in proportion.
+    pub days_per_token: u32,
     /// What the phones asked for in their handshakes.
     pub tls: Tls,
     /// What the servers ran on.

@@ -62,6 +62,8 @@ pub struct Scenario {
     pub whole_day: bool,
     /// Whether uploads need tokens.
     pub tokens: bool,
+    /// For how many days a token is good.
+    pub days_per_token: protocol::RunLength,
 }
 
 /// How phones reach the relay and the issuer, or without a relay the fronts.
@@ -138,6 +140,11 @@ impl Scenario {
         let each = transport::Limits::default().connections.min(transport::raise_file_limit() / 2);
         let open = self.rate.filter(|_| self.mode == Mode::Direct).unwrap_or(1.0) * ROOM_FOR_SECONDS;
         if self.relay.is_used() { (open / each as f64).ceil() as u8 } else { 0 }
+    }
+
+    /// A phone fetches one token for each run of days, and checks in on each of those days.
+    pub(crate) fn fetches_per_check_in(&self) -> f64 {
+        1.0 / f64::from(self.days_per_token.days())
     }
 
     /// How many threads and processes the phones need at `rate`. Each process has only so many open files.

@@ -66,6 +66,7 @@ pub async fn measure(scenario: &Scenario, progress: &ProgressBar) -> Result<Meas
         trial,
         relay: scenario.relay.is_used(),
         relay_variant: scenario.relay,
+        days_per_token: scenario.days_per_token.days(),
         tls: scenario.tls,
         processor: crate::Processor::detect()?,
         server_cores,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use deployment::{Binaries, Process, Role, Service, Shape};
 use fleet::{ClusterOptions, TestCluster, workload::Workload};
 use platform::{ClockPlan, Leg, real_ms};
-use protocol::{Day, GroupId, RunLength, Slot};
+use protocol::{Day, GroupId, Slot};
 use tempfile::TempDir;
 use transport::{Bytes, Client, Method};
 
@@ -31,7 +31,7 @@ pub(crate) struct Stage {
 impl Stage {
     /// Returns with the clock at a midnight, and running at its natural speed.
     pub async fn set_up(scenario: &Scenario, workload: &Workload) -> Result<Self> {
-        let (folder, length) = (tempfile::tempdir()?, RunLength::DEFAULT);
+        let (folder, length) = (tempfile::tempdir()?, scenario.days_per_token);
         let (next_run, days) = (length.run_of(Slot::at(real_ms() / 1000).day()), workload.days.ceil() as u32);
         let Scenario { groups, fronts, tokens, .. } = *scenario;
         ensure!(
@@ -43,8 +43,12 @@ impl Stage {
         let days_early = if tokens { issuer::days_published_ahead(length) + length.days() } else { 0 };
         let mut plan = ClockPlan::starting_now(Day(first.day().0 - days_early).slots().start.time(), 1.0);
         let shape = Shape { groups, fronts, tokens, relays: scenario.relays(), ..Shape::default() };
-        let options =
-            ClusterOptions { shape, cpus: Some(&scenario.cores.servers), ..ClusterOptions::default() };
+        let options = ClusterOptions {
+            shape,
+            cpus: Some(&scenario.cores.servers),
+            days_per_token: Some(length),
+            ..ClusterOptions::default()
+        };
         let cluster = TestCluster::start(folder.path(), Binaries::current()?, &plan, options).await?;
         let mut issuing = None;
         if tokens {

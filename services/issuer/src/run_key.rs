@@ -42,10 +42,15 @@ impl RunKey {
 
     /// BlindSign of RFC 9474. A number always gets the same answer. `None` if it is 0, or not below the modulus.
     pub fn blind_sign(&self, blinded: &[u8; RSA_BYTES]) -> Option<[u8; RSA_BYTES]> {
-        self.private.sign_all(&[blinded]).pop()?
+        self.blind_sign_all(&[blinded]).pop()?
     }
 
-    /// The same, at less cost if other tasks ask at the same moment.
+    /// The same for each of several numbers, at less cost.
+    pub fn blind_sign_all(&self, blinded: &[&[u8; RSA_BYTES]]) -> Vec<Option<[u8; RSA_BYTES]>> {
+        self.private.sign_all(blinded)
+    }
+
+    /// The same for one, which is signed together with those that other tasks ask for at this moment.
     pub async fn blind_sign_in_company(&self, blinded: &[u8; RSA_BYTES]) -> Option<[u8; RSA_BYTES]> {
         self.private.sign_in_company(blinded).await
     }

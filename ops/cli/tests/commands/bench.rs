@@ -4,10 +4,10 @@ use serde_json::Value;
 
 use crate::site::Site;
 
-/// The run fails if a release counts any of its duplicates.
+/// The run fails if a release counts any of its duplicates, or lacks an upload with which its slots were filled.
 #[test]
 fn the_benchmark_counts_every_server_of_the_default_deployment_and_sends_duplicates() {
-    let report = Site::empty().ok("bench --json --mode direct --rate 250 --seconds 8");
+    let report = Site::empty().ok("bench --json --mode direct --rate 250 --seconds 8 --ids 2000");
     let report = &serde_json::from_str::<Value>(&report).unwrap()["direct"];
     let above_zero = |value: &Value| value.as_f64().is_some_and(|number| number > 0.0);
     for role in ["relay", "issuer", "front", "aggregator", "ledger", "witness"] {
