@@ -29,7 +29,7 @@ and ordinary `u64` code is vectorised for whatever the baseline instruction set 
 | The peak's 20 jobs | 0.91 µs an upload | 0.54 µs |
 | Five times those | 7.1 µs while the host was busy; 4.7 and 5.0 µs on another machine | 2.7 µs |
 
-AVX2 would save about 1 µs over three replicas, of the 190 µs that a check-in cost on that machine. We kept the single version.
+AVX2 would save about 1 µs over three replicas, of the 190 µs that a check-in cost on that machine. We kept the single version, until [the headline's ten million ids](counting-beside-check-ins.md) made counting matter.
 
 **A wrong guess.** We expected the cost of a cohort to be linear in the cells of an upload, and set the admission limit by that. With 64 cells the
 heaviest admitted offer took 10.9 ms for a round of 1,024 uploads, against 4.3 ms with four. The loop was vectorised as hoped; its slices no longer fit

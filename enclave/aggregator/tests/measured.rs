@@ -15,6 +15,7 @@ const LIBRARIES: &str = "aws-lc-rs base64 bytes chacha20 hashbrown hex hmac libm
 const UNSAFE: &[&str] = &[
     "tee-emulator/src/launch.rs",
     "constant-time/src",
+    "counting/src/scan.rs",
     "deployment/src/process.rs",
     "issuer/src/rsa.rs",
     "key-exchange/src/ml_kem",

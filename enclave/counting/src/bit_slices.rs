@@ -35,14 +35,7 @@ impl Slice {
     /// In how many records the bit is set.
     #[inline(always)]
     pub fn count(self) -> u64 {
-        // Neighbouring bits are added in pairs, then in fours and in eights. No byte can exceed 64.
-        let bytes = self.0.into_iter().fold(0u64, |bytes, word| {
-            let pairs = word.wrapping_sub(word >> 1 & 0x5555_5555_5555_5555);
-            let fours = (pairs & 0x3333_3333_3333_3333).wrapping_add(pairs >> 2 & 0x3333_3333_3333_3333);
-            bytes.wrapping_add(fours.wrapping_add(fours >> 4) & 0x0f0f_0f0f_0f0f_0f0f)
-        });
-        let halves = (bytes & 0x00ff_00ff_00ff_00ff).wrapping_add(bytes >> 8 & 0x00ff_00ff_00ff_00ff);
-        halves.wrapping_mul(0x0001_0001_0001_0001) >> 48
+        self.0.into_iter().fold(0, |sum, word| sum.wrapping_add(word.count_ones().into()))
     }
 
     #[inline(always)]

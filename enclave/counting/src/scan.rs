@@ -47,7 +47,24 @@ impl Block {
 
     /// Adds to `table` what the records say about `job`, whose cells lie in the bits `section`.
     #[inline(never)]
+    #[allow(unsafe_code)]
     pub fn count(&self, job: &CheckedJob, section: Range<usize>, table: &mut Table) {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt") {
+            // SAFETY: the processor has the features that this function is compiled for.
+            return unsafe { self.scan_with_avx2(job, section, table) };
+        }
+        self.scan(job, section, table);
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx2,popcnt")]
+    fn scan_with_avx2(&self, job: &CheckedJob, section: Range<usize>, table: &mut Table) {
+        self.scan(job, section, table);
+    }
+
+    #[inline(always)]
+    fn scan(&self, job: &CheckedJob, section: Range<usize>, table: &mut Table) {
         let Cells { low_digits, high_digits, values } = Cells::decode(job, &self.slices[section]);
         let (cells, columns, last_tag) = (job.max_cohorts as usize, job.columns(), job.cohorts() as usize);
         let column_bits: Vec<_> = column_bits(job).collect();

@@ -1,0 +1,1 @@
+# Counting beside check-ins
