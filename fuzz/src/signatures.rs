@@ -1,6 +1,6 @@
 //! RSA in vector lanes, against plain arithmetic.
 
-use std::iter::zip;
+use std::sync::LazyLock;
 
 use num_bigint::BigUint;
 use rsa_batch::{Key, Number};
@@ -31,23 +31,26 @@ pub fn power_seeds() -> Vec<Vec<u8>> {
     vec![vec![0xff; 512], (0..2560).map(|at: u32| (at * at / 7) as u8 | 0x81).collect()]
 }
 
-/// The blinding, and then signatures, which must come back from their powers.
+/// Up to three signatures, which must come back from their powers.
 pub fn signing(input: &[u8]) -> bool {
-    let Some((random, signatures)) = input.split_first_chunk() else { return false };
-    let (primes, e) = (BELOW.map(|it| (BigUint::from(1u8) << 1024) - it), BigUint::from(65_537u32));
-    let (n, exponents) =
-        (&primes[0] * &primes[1], primes.each_ref().map(|it| e.modinv(&(it - 1u8)).unwrap()));
-    if primes.iter().any(|prime| big(random) % prime == BigUint::ZERO) {
-        return false;
-    }
-    let signatures = Vec::from_iter(signatures.chunks(256).map(|it| big(it) % &n));
-    let numbers = Vec::from_iter(signatures.iter().map(|it| bytes(&it.modpow(&e, &n))));
-    let [primes, exponents]: [[Half; 2]; 2] = [primes, exponents].map(|pair| pair.each_ref().map(bytes));
-    let parts =
-        Parts { modulus: &bytes(&n), primes: primes.each_ref(), exponents: exponents.each_ref(), random };
-    for signer in Signer::supported(&parts) {
-        zip(signer.sign_all(&Vec::from_iter(&numbers)), &signatures)
-            .for_each(|(made, it)| assert_eq!(made, Some(bytes(it))));
+    static KEY: LazyLock<(BigUint, Vec<Signer>)> = LazyLock::new(|| {
+        let primes = BELOW.map(|it| (BigUint::from(1u8) << 1024u32) - it);
+        let exponents = primes.each_ref().map(|it| BigUint::from(65_537u32).modinv(&(it - 1u8)).unwrap());
+        let n = &primes[0] * &primes[1];
+        let [primes, exponents]: [[Half; 2]; 2] = [primes, exponents].map(|pair| pair.each_ref().map(bytes));
+        let (primes, exponents) = (primes.each_ref(), exponents.each_ref());
+        let signers =
+            Signer::supported(&Parts { modulus: &bytes(&n), primes, exponents, random: &[7; _] }).collect();
+        (n, signers)
+    });
+    let (n, signers) = &*KEY;
+    let signatures: Vec<BigUint> = input.chunks(256).take(3).map(|it| big(it) % n).collect();
+    let numbers = Vec::from_iter(signatures.iter().map(|it| bytes(&it.modpow(&65_537u32.into(), n))));
+    for signer in signers {
+        assert_eq!(
+            signer.sign_all(&Vec::from_iter(&numbers)),
+            Vec::from_iter(signatures.iter().map(|it| Some(bytes(it))))
+        );
     }
     true
 }

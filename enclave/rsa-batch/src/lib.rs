@@ -25,7 +25,7 @@ trait Raise: Debug + Send + Sync {
 }
 
 impl Key {
-    /// The key for each kind of vector that this processor has, the quickest first. Preparing one takes a millisecond.
+    /// The key for each kind of vector that this processor has, the quickest first.
     /// There is none if `modulus` is even or short, and a library must then do the work.
     pub fn supported(modulus: &Number) -> impl Iterator<Item = Self> {
         let kinds: &[fn(&Number) -> Option<Self>] = &[

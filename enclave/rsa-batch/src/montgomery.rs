@@ -29,9 +29,11 @@ impl<V: Vector, const N: usize> Moduli<V, N> {
         // Each step of Newton's doubles the number of bits in which this is 1/m.
         let invert = |m: u64| (0..6).fold(1u64, |x, _| x.wrapping_mul(2u64.wrapping_sub(m.wrapping_mul(x))));
         let minus_inverse = V::from_fn(|lane| invert(limbs[0].lane(lane)).wrapping_neg() & Self::MASK);
-        let mut new = Self { limbs, minus_inverse, r_squared: Self::load(&[&[1]]) };
-        (0..2 * N * V::BITS)
-            .for_each(|_| new.r_squared = new.reduce(&Self::add(&new.r_squared, &new.r_squared)));
+        let mut new = Self { limbs, minus_inverse, r_squared: limbs };
+        // The top bit alone is below m. Doubling that gives 2^N in Montgomery's form, and its power `V::BITS` is R.
+        let top_bit = Self::load::<BYTES>(&[&from_fn(|at| u8::from(at == 0) << 7)]);
+        let root = (8 * BYTES - 1..N * V::BITS + N).fold(top_bit, |x, _| new.reduce(&Self::add(&x, &x)));
+        new.r_squared = new.reduce(&(1..V::BITS).fold(root, |x, _| new.times(&x, &root)));
         Some(new)
     }
 

@@ -68,8 +68,9 @@ pub struct Trial {
     /// The highest p99 of the check-ins that were due in any one second.
     pub worst_second_p99_ms: f64,
     /// The p99 of those that were due in each second.
-    #[serde(skip)]
     pub p99_ms_by_s: Vec<f64>,
+    /// How many of those were not saved.
+    pub unsaved_by_s: Vec<u64>,
     /// The checkpoints and closes that fell while load was offered.
     pub events: Vec<Event>,
     /// The longest time without a receipt.
@@ -147,6 +148,7 @@ impl Trial {
             max_ms: all.ms(1.0),
             worst_second_p99_ms: p99_ms_by_s.iter().copied().fold(0.0, f64::max),
             p99_ms_by_s,
+            unsaved_by_s: results.by_second.iter().map(|it| it.refused.count() + it.unanswered).collect(),
             longest_gap_ms: results.longest_gap_ms(),
             saved,
             refused: all.refused.count(),
