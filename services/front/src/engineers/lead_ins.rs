@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use protocol::{CheckedJob, Job, Slots};
+use protocol::{CheckedJob, Hash, Job, Slots};
 use query::{coverage, lead_in, respondents, rolls};
 use question::Notes;
 use transport::Problem;
@@ -11,9 +11,14 @@ use super::{create::Neighbours, measuring::Measuring};
 
 const MEASURING_NAME: &str = "respondents-lead-ins";
 
-/// Whether `job` is another's lead-in.
-pub(crate) fn is_lead_in(job: &Job) -> bool {
-    Notes::of(job).leads_into.is_some()
+/// The job whose lead-in this `job` is.
+pub(super) fn leads_into(job: &Job) -> Option<Hash> {
+    // Most jobs are renewals, whose notes need not be parsed.
+    job.notes.contains(r#""leads_into""#).then(|| Some(Notes::of(job).leads_into?.job)).flatten()
+}
+
+pub(super) fn is_lead_in(job: &Job) -> bool {
+    leads_into(job).is_some()
 }
 
 /// Whether it is a lead-in or measures some. Those last only until midnight, and may begin in the present hour.
@@ -37,8 +42,10 @@ impl Neighbours {
 
     /// Refuses a `job` that only says that it is a lead-in.
     pub(super) fn check_lead_in(&self, job: &Job) -> Result<(), Problem> {
-        let Some(leads_into) = Notes::of(job).leads_into else { return Ok(()) };
-        let led = self.jobs.iter().find(|it| it.id() == leads_into.job);
+        let Some(id) = leads_into(job) else { return Ok(()) };
+        // The newest entry of a name speaks for all, so none may have come between.
+        let led =
+            self.jobs.iter().rfind(|it| it.name == job.name && !is_lead_in(it)).filter(|it| it.id() == id);
         let is_genuine = led.and_then(|it| lead_in::of(it)).as_ref() == Some(job);
         let refusal = || Problem::bad_request("bad_job", "this is not the lead-in of the job that it names");
         is_genuine.then_some(()).ok_or_else(refusal)
