@@ -29,6 +29,7 @@ A short hour has `hours_missed`, so its counts say "at least". A job that is cre
 | A budget of its own | The name would cost more than its SQL says |
 | The first term is a day shorter | A job of one day has no such term, and a renewal is no longer the same entry again |
 | **The SQL's ρ and delta are spread over one day more** | Chosen. The noise of a job of 28 days rises by 1.8%, that of a week by 7%, and that of one day by 41%. Later terms keep the smaller budget. `start` opts out |
+An amendment has no lead-in, so with the same SQL it takes 3.6% more of each day. If that does not fit, its budget is spread likewise.
 
 Its noise is the job's own, scaled to the worst case. We first meant to copy the job's variances. But a job with `noise = 'typical'` pays for a busy day with quiet ones, which one day lacks, so phones would have held most answers back.
 

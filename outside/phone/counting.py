@@ -39,12 +39,13 @@ def answered(offered_jobs, slot, limits):
 
 
 def reserved(job, limits):
-    """A day's rho, delta, work and effort. Encoding a job is slow, so those two are left out where they have no limit."""
+    """A day's rho, delta, work and effort. Encoding a job is slow, so work is left out where it has no limit."""
     fields = job.max_cohorts * (len(jobs.caps(job)) + len(job.dimensions))
     subtotals = len(job.dimensions) if "true" in job.question else 0
     has_work = limits.work < math.inf and not job.question.startswith('{"edition":')
     work = len(JOB.write(job)) + subtotals * len(job.question.encode()) + 1024 + 64 * fields if has_work else 0
-    counting = work, (1 + subtotals) * effort_of_a_level(job) + effort_of_placing(job) + fields if limits.effort < math.inf else 0
+    has_effort = limits.effort < math.inf
+    counting = work, (1 + subtotals) * effort_of_a_level(job) + effort_of_placing(job) + fields if has_effort else 0
     if not job.budget:
         return 0, 0, *counting
     days = days_touched(job.slots)

@@ -13,6 +13,8 @@ pub struct Circumstances {
     pub earliest: Slot,
     /// The first slot of its [lead-in](lead_in), if it may have one.
     pub lead_in: Option<Slot>,
+    /// Whether its budget is spread over one day more even if it has none, as that of a job which it replaces was.
+    pub is_spread: bool,
     /// How many jobs that give no epsilon fit in what a phone allows.
     pub parts: u32,
     /// Whether phones of earlier editions are to [skip the job](question::Question::least_edition).
@@ -34,7 +36,11 @@ impl Circumstances {
         let (Notes { lead_in_hours, one_part_in, .. }, earliest) = (Notes::of(logged), logged.slots.start);
         Self {
             earliest,
-            lead_in: lead_in_hours.and_then(|hours| earliest.0.checked_sub(hours)).map(Slot),
+            lead_in: lead_in_hours
+                .filter(|it| *it > 0)
+                .and_then(|hours| earliest.0.checked_sub(hours))
+                .map(Slot),
+            is_spread: lead_in_hours == Some(0),
             parts: one_part_in.filter(|it| PARTS.contains(it)).unwrap_or(*PARTS.start()),
             names_edition: question::names_edition(&logged.question),
         }
@@ -44,6 +50,6 @@ impl Circumstances {
 impl From<Slot> for Circumstances {
     /// With no lead-in, and a deployment's defaults.
     fn from(earliest: Slot) -> Self {
-        Self { earliest, lead_in: None, parts: *PARTS.start(), names_edition: false }
+        Self { earliest, lead_in: None, is_spread: false, parts: *PARTS.start(), names_edition: false }
     }
 }

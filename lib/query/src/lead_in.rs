@@ -22,7 +22,10 @@ pub fn first_hour(time: u64) -> Slot {
 /// When the lead-in of `job` runs, if it has one. A later term has none.
 pub fn hours(job: &Job) -> Option<Slots> {
     let (Notes { lead_in_hours, renewal_of, .. }, end) = (Notes::of(job), job.slots.start);
-    Some(Slots { start: Slot(end.0.checked_sub(lead_in_hours.filter(|_| renewal_of.is_none())?)?), end })
+    Some(Slots {
+        start: Slot(end.0.checked_sub(lead_in_hours.filter(|it| *it > 0 && renewal_of.is_none())?)?),
+        end,
+    })
 }
 
 /// The lead-in of `job`, if it has one.

@@ -118,7 +118,10 @@ async fn a_name_has_one_job_at_a_time_and_retiring_it_retires_them_all() {
     let releases: Vec<serde_json::Value> =
         serde_json::from_str(&site.ok("release list phones --json")).unwrap();
     let newest = stage.api.jobs().await.unwrap().pop().unwrap().id.to_string();
-    assert!(releases.len() == 7 && releases.iter().all(|release| release["job"] == newest), "{releases:?}");
+    assert!(
+        releases.len() == 1 + 7 && releases[1..].iter().all(|release| release["job"] == newest),
+        "{releases:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

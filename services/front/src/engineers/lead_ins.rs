@@ -33,11 +33,19 @@ impl Neighbours {
         self.admit(&lead_in).is_ok().then_some(lead_in)
     }
 
-    /// Whether a new `job` would be left without the lead-in that it has paid for.
+    /// Whether a new `job` would be admitted, and left without the lead-in that it has paid for.
     pub(super) fn lacks_room_for_lead_in(&self, job: &Arc<CheckedJob>) -> bool {
         let mut with_it = self.clone();
         with_it.push(job.clone());
-        lead_in::hours(job).is_some() && with_it.lead_in_of(job).is_none()
+        lead_in::hours(job).is_some() && with_it.lead_in_of(job).is_none() && self.admit(job).is_ok()
+    }
+
+    /// Whether a new `job` has no room, and is to replace one that took less of each day because it had a lead-in.
+    pub(super) fn lacks_room_as_successor(&self, job: &Arc<CheckedJob>) -> bool {
+        let is_spread = |job: &Job| Notes::of(job).lead_in_hours.is_some();
+        !is_spread(job)
+            && self.jobs.iter().any(|it| it.name == job.name && is_spread(it))
+            && self.admit(job).is_err()
     }
 
     /// Refuses a `job` that only says that it is a lead-in.
