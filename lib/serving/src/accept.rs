@@ -18,16 +18,21 @@ use socket2::SockRef;
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpStream},
-    task::{JoinHandle, unconstrained, yield_now},
+    task::{unconstrained, yield_now},
     time::{MissedTickBehavior, interval, sleep},
 };
-use transport::{ACCEPT_PAUSE, Activity, Connections, Limits, SWEEP_EVERY};
+use transport::{ACCEPT_PAUSE, Connections, SWEEP_EVERY};
 
-use crate::Threads;
+use crate::{
+    Threads,
+    inbox::{Inbox, Leash},
+};
 
-const HANDFUL: usize = 32;
+const HANDFUL: usize = 64;
+/// A thread with so many callers waiting for their handshakes gets no more, if another has fewer.
+const MANY_WAITING: usize = 2 * HANDFUL;
 /// For each thread. It is more than a thread can serve within the wait at which it begins to refuse.
-const HANDFULS_PER_ROUND: usize = 8;
+const HANDFULS_PER_ROUND: usize = 4;
 /// The kernel's queue, for each thread, while refusals hold up accepting. In a longer one, callers would give up before
 /// their turn. At other times it is as long as the system allows, so that it holds all who come during a stall.
 const QUEUE_WHILE_PACED: i32 = 128;
@@ -35,25 +40,24 @@ const QUEUE_WHILE_PACED: i32 = 128;
 /// in the kernel, a caller on a slow line would seem to have fallen silent.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
 
-/// Calls `start` for each connection, on the thread that is to serve it, and ends those that outstay `limits`.
+/// Passes each connection to one of `inboxes`, of which each thread has one, and ends those that outstay their limits.
 /// It does not ask the kernel for a caller's address.
 pub(crate) async fn accept(
     listener: TcpListener,
-    limits: Limits,
+    connections: &Mutex<Connections<Leash>>,
     threads: &Threads,
-    start: impl Fn(OwnedFd, Arc<Activity>) -> JoinHandle<()> + Send + Sync + 'static,
+    inboxes: &[Arc<Inbox>],
 ) -> io::Result<Infallible> {
     // Accepted sockets inherit this. All that a caller sends is soon answered, and the answer carries the acknowledgement.
     set_tcp_quickack(&listener, false)?;
     SockRef::from(&listener).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    let shared = Arc::new((Mutex::new(Connections::of(&listener, limits)), start));
-    let connections = || shared.0.lock().expect("no holder panics");
+    let connections = || connections.lock().expect("no holder panics");
     let memory = connections().memory();
     // As a stream only for its readiness. The runtime's own `accept` would register each socket with this thread.
     let listener = TcpStream::from_std(OwnedFd::from(listener.into_std()?).into())?;
     let mut sweeps = interval(SWEEP_EVERY);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut in_a_row, mut is_paced) = (0, false);
+    let (mut in_a_row, mut is_paced, mut turn) = (0, false, 0);
     loop {
         let now = Instant::now();
         let pause = threads.pacing.pause(now);
@@ -89,14 +93,10 @@ pub(crate) async fn accept(
         });
         in_a_row = if sockets.len() == HANDFUL { in_a_row + 1 } else { 0 };
         if !sockets.is_empty() {
-            let shared = shared.clone();
-            threads.hand_over(sockets.len(), move || {
-                let (mut connections, start) = (shared.0.lock().expect("no holder panics"), &shared.1);
-                for socket in sockets {
-                    let activity = connections.new_activity();
-                    connections.admit(activity.clone(), start(socket, activity), None);
-                }
-            });
+            turn = (turn + 1) % threads.in_use();
+            let in_turn = Some(&inboxes[turn]).filter(|inbox| inbox.waiting() < MANY_WAITING);
+            let emptiest = || inboxes.iter().min_by_key(|inbox| inbox.waiting());
+            in_turn.or_else(emptiest).expect("there is at least one").hand_over(sockets);
         }
         // Those must be looked at before more are taken, or a full queue would be emptied before any was charged for.
         if in_a_row >= HANDFULS_PER_ROUND * threads.count() {

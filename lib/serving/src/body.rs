@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
+    mem::take,
     pin::Pin,
     sync::{Arc, Weak},
     task::{Context, Poll, ready},
@@ -14,7 +15,7 @@ use hyper::body::{Body, Frame, SizeHint};
 use tokio::time::{Interval, interval};
 use transport::Claim;
 
-use crate::{lag, permits::Permits};
+use crate::{http1::Fed, lag, permits::Permits};
 
 /// How long a client may hold a permit with an unfinished body, while they are scarce.
 const HOLD_WHILE_SCARCE: Duration = Duration::from_secs(1);
@@ -27,7 +28,9 @@ pub struct RequestBody {
 }
 
 enum Source {
-    Http1(transport::RequestBody),
+    /// It came with its head, as a phone's does.
+    Whole(Bytes),
+    Fed(Fed),
     Http2(Http2Body),
 }
 
@@ -62,8 +65,12 @@ impl AwaitedBodies {
 }
 
 impl RequestBody {
-    pub(crate) fn http1(body: transport::RequestBody, is_first: bool, claim: Claim) -> Self {
-        Self { source: Source::Http1(body), is_first, claim: claim.into() }
+    pub(crate) fn whole(body: Bytes, is_first: bool, claim: Claim) -> Self {
+        Self { source: Source::Whole(body), is_first, claim: claim.into() }
+    }
+
+    pub(crate) fn fed(body: Fed, is_first: bool, claim: Claim) -> Self {
+        Self { source: Source::Fed(body), is_first, claim: claim.into() }
     }
 
     /// What the request is charged to its connection, until it is answered. A handler that will need more than a few
@@ -91,7 +98,8 @@ impl Body for RequestBody {
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         let Self { source, claim, .. } = &mut *self;
         match source {
-            Source::Http1(body) => Pin::new(body).poll_frame(cx).map_err(io::Error::other),
+            Source::Whole(body) => Poll::Ready((!body.is_empty()).then(|| Ok(Frame::data(take(body))))),
+            Source::Fed(body) => body.poll_piece(cx).map_ok(Frame::data),
             Source::Http2(body) => body.poll_piece(cx).map_ok(|piece| {
                 claim.grow(piece.len());
                 // A copy, since a short piece is a slice of the connection's much larger buffer.
@@ -102,7 +110,8 @@ impl Body for RequestBody {
 
     fn size_hint(&self) -> SizeHint {
         match &self.source {
-            Source::Http1(body) => body.size_hint(),
+            Source::Whole(body) => SizeHint::with_exact(body.len() as u64),
+            Source::Fed(body) => body.bytes_left().map(SizeHint::with_exact).unwrap_or_default(),
             Source::Http2(_) => SizeHint::default(),
         }
     }

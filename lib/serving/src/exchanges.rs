@@ -1,159 +1,79 @@
-//! The X25519 of all the handshakes that a thread has in hand, computed together in vector lanes.
+//! The key exchanges of all the hellos of a turn, computed together in vector lanes.
 //!
-//! rustls asks for one exchange at a time and cannot wait. So each connection first *announces* the key share that it
-//! expects to be asked about, and lets the others run. The first question then answers them all. Every connection
-//! gets a secret of its own, used once.
+//! rustls asks for one exchange at a time and cannot wait. So the answers are made first, and each is on offer while rustls
+//! reads its hello. Every connection gets secrets of its own, used once.
 
-use std::{cell::RefCell, future::poll_fn, sync::Arc, task::Poll, time::Duration};
+use std::cell::Cell;
 
 use rustls::{
-    Error, NamedGroup, PeerMisbehaved,
-    crypto::{
-        ActiveKeyExchange, CompletedKeyExchange, SupportedKxGroup,
-        aws_lc_rs::kx_group::{MLKEM768, X25519, X25519MLKEM768},
-    },
+    Error, NamedGroup,
+    crypto::{ActiveKeyExchange, CompletedKeyExchange, SupportedKxGroup},
 };
-use x25519_batch::{Exchange, Point, exchange_all};
-use zeroize::Zeroizing;
 
-use crate::lag::Stopwatch;
+thread_local!(static ON_OFFER: Cell<Answer> = const { Cell::new(Answer(None)) });
 
-/// Enough to fill the lanes many times, and few enough to search.
-const MAX_TOGETHER: usize = 64;
-/// Handshakes that may wait for a place among those. Their turns are so quick that `lag` cannot see them queue.
-const MAX_WAITING: usize = 4 * MAX_TOGETHER;
-/// More may wait after a stall, but none for longer than this. Otherwise every handshake could be for a caller who has left.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// Each kind of key share that ends in an X25519 point: its group, how it begins, and the bytes before the point.
-const SHARES: [(NamedGroup, [u8; 4], usize); 2] = [
-    (NamedGroup::X25519, [0x00, 0x1d, 0x00, 0x20], 0),
-    (NamedGroup::X25519MLKEM768, [0x11, 0xec, 0x04, 0xc0], 1184),
-];
+/// A key share and our answer to it, unless the share is invalid or its group has no lanes.
+#[derive(Default)]
+pub(crate) struct Answer(Option<(Vec<u8>, CompletedKeyExchange)>);
 
-thread_local! {
-    /// Each announced share, with its exchange once that is computed.
-    static ANNOUNCED: RefCell<Vec<(Point, Option<Exchange>)>> = const { RefCell::new(Vec::new()) };
-    /// Each handshake that waits to announce its share holds a clone.
-    static WAITING: Arc<()> = Arc::default();
-}
-
-/// X25519 for rustls, quicker for shares that were announced.
+/// A group for rustls, which takes the [`Answer`] on offer if that is for the very share that rustls has read.
 #[derive(Debug)]
-pub(crate) struct Together;
+pub(crate) struct Prepared(pub &'static &'static dyn SupportedKxGroup);
 
-/// X25519MLKEM768 for rustls, with [`Together`] for its X25519. Phones' own systems offer it first.
-#[derive(Debug)]
-pub(crate) struct HybridTogether;
-
-/// Withdraws an announcement when it is dropped, on the same thread, so that no secret outlives its handshake.
-pub(crate) struct Announced(Point);
-
-/// What looks like the X25519 point in a ClientHello's share for `group`. A wrong guess only wastes an exchange.
-pub(crate) fn guess_share(hello: &[u8], group: NamedGroup) -> Option<Point> {
-    let (_, prefix, skipped) = SHARES.into_iter().find(|(known, ..)| *known == group)?;
-    let start = hello.windows(prefix.len()).position(|window| window == prefix)? + prefix.len();
-    hello.get(start + skipped..)?.first_chunk().copied()
+/// One for each of `shares`, in order.
+pub(crate) fn answer_all(shares: &[Option<(NamedGroup, &[u8])>]) -> Vec<Answer> {
+    let mut answers = in_lanes(&Vec::from_iter(shares.iter().flatten().copied())).into_iter();
+    let mut answer = |(_, share): (_, &[u8])| Some((share.to_vec(), answers.next()??));
+    shares.iter().map(|share| Answer(share.and_then(&mut answer))).collect()
 }
 
-/// Says that rustls will soon ask this thread about `share`, and lets other connections say the same.
-/// `None` if its turn was so long in coming that the caller may have given up.
-pub(crate) async fn announce(share: Point) -> Option<Announced> {
-    // Those that fill the list are ahead in the queue. To go on alone would make a rush dearer than a lull.
-    let waiting = WAITING.with(Arc::clone);
-    let mut waited = None;
-    while ANNOUNCED.with_borrow(Vec::len) >= MAX_TOGETHER {
-        waited.get_or_insert_with(Stopwatch::start);
-        let_others_run().await;
+fn in_lanes(shares: &[(NamedGroup, &[u8])]) -> Vec<Option<CompletedKeyExchange>> {
+    use rustls::crypto::aws_lc_rs::kx_group::MLKEM768;
+    let points =
+        Vec::from_iter(shares.iter().map(|(_, share)| share.last_chunk().copied().unwrap_or_default()));
+    let mut secrets = zeroize::Zeroizing::new(vec![[0; 32]; points.len()]);
+    if points.is_empty() || aws_lc_rs::rand::fill(secrets.as_flattened_mut()).is_err() {
+        return Vec::new();
     }
-    if waited.is_some_and(|it| it.read() > LONGEST_WAIT) {
-        return None;
+    // In the hybrid, both shares and the secret are ML-KEM's followed by X25519's.
+    let answer = |(&(group, share), exchange): (&(_, &[u8]), Option<x25519_batch::Exchange>)| {
+        let (first, second) = match (group, share.split_last_chunk::<32>()?.0) {
+            (NamedGroup::X25519, []) => (None, exchange?),
+            (NamedGroup::X25519MLKEM768, key) => (Some(MLKEM768.start_and_complete(key).ok()?), exchange?),
+            _ => return None,
+        };
+        let (sealed, secret) =
+            first.as_ref().map(|it| (&it.pub_key[..], it.secret.secret_bytes())).unwrap_or_default();
+        let (pub_key, secret) =
+            ([sealed, &second.public].concat(), [secret, &second.shared[..]].concat().into());
+        Some(CompletedKeyExchange { group, pub_key, secret })
+    };
+    shares.iter().zip(x25519_batch::exchange_all(&secrets, &points)).map(answer).collect()
+}
+
+impl Answer {
+    /// Lets `handshake` use it, once. No secret outlives the call.
+    pub fn offer_during<T>(self, handshake: impl FnOnce() -> T) -> T {
+        ON_OFFER.set(self);
+        let outcome = handshake();
+        ON_OFFER.take();
+        outcome
     }
-    drop(waiting);
-    ANNOUNCED.with_borrow_mut(|all| all.push((share, None)));
-    let announced = Announced(share);
-    let_others_run().await;
-    Some(announced)
 }
 
-/// Whether this thread has as many handshakes waiting as it can finish soon.
-pub(crate) fn are_backed_up() -> bool {
-    WAITING.with(Arc::strong_count) > MAX_WAITING
-}
+impl SupportedKxGroup for Prepared {
+    fn name(&self) -> NamedGroup {
+        self.0.name()
+    }
 
-/// Goes to the back of the thread's queue. Tokio's `yield_now` would also look for new events, and so start the next
-/// round without a break.
-async fn let_others_run() {
-    let mut has_waited = false;
-    poll_fn(|cx| {
-        if std::mem::replace(&mut has_waited, true) {
-            return Poll::Ready(());
+    fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
+        self.0.start()
+    }
+
+    fn start_and_complete(&self, share: &[u8]) -> Result<CompletedKeyExchange, Error> {
+        match ON_OFFER.take().0 {
+            Some((answered, answer)) if answered == share && answer.group == self.name() => Ok(answer),
+            _ => self.0.start_and_complete(share),
         }
-        cx.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
-}
-
-impl Drop for Announced {
-    fn drop(&mut self) {
-        ANNOUNCED.with_borrow_mut(|all| all.retain(|(share, _)| *share != self.0));
-    }
-}
-
-/// A fresh exchange with `share`, unless that has low order. Answers every other announcement on the way.
-fn exchange(share: &Point, all: &mut Vec<(Point, Option<Exchange>)>) -> Option<Exchange> {
-    let place = all.iter().position(|(announced, _)| announced == share).unwrap_or_else(|| {
-        all.push((*share, None));
-        all.len() - 1
-    });
-    if all[place].1.is_none() {
-        let (shares, answers): (Vec<Point>, Vec<_>) = all
-            .iter_mut()
-            .filter(|(_, answer)| answer.is_none())
-            .map(|(share, answer)| (*share, answer))
-            .unzip();
-        let mut secrets = Zeroizing::new(vec![[0; 32]; shares.len()]);
-        aws_lc_rs::rand::fill(secrets.as_flattened_mut()).ok()?;
-        answers.into_iter().zip(exchange_all(&secrets, &shares)).for_each(|(answer, made)| *answer = made);
-    }
-    all.swap_remove(place).1
-}
-
-impl SupportedKxGroup for Together {
-    fn name(&self) -> NamedGroup {
-        NamedGroup::X25519
-    }
-
-    fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
-        X25519.start()
-    }
-
-    fn start_and_complete(&self, share: &[u8]) -> Result<CompletedKeyExchange, Error> {
-        let exchange = |share| ANNOUNCED.with_borrow_mut(|all| exchange(share, all));
-        let Exchange { public, shared } =
-            share.try_into().ok().and_then(exchange).ok_or(PeerMisbehaved::InvalidKeyShare)?;
-        Ok(CompletedKeyExchange { group: self.name(), pub_key: public.to_vec(), secret: shared[..].into() })
-    }
-}
-
-impl SupportedKxGroup for HybridTogether {
-    fn name(&self) -> NamedGroup {
-        NamedGroup::X25519MLKEM768
-    }
-
-    fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
-        X25519MLKEM768.start()
-    }
-
-    /// Both shares, and the secret, are ML-KEM's followed by X25519's.
-    fn start_and_complete(&self, share: &[u8]) -> Result<CompletedKeyExchange, Error> {
-        let (key, point) = share.split_last_chunk::<32>().ok_or(PeerMisbehaved::InvalidKeyShare)?;
-        let (first, second) = (MLKEM768.start_and_complete(key)?, Together.start_and_complete(point)?);
-        let secret = [first.secret.secret_bytes(), second.secret.secret_bytes()].concat().into();
-        Ok(CompletedKeyExchange {
-            group: self.name(),
-            pub_key: [first.pub_key, second.pub_key].concat(),
-            secret,
-        })
     }
 }

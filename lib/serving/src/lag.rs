@@ -16,8 +16,6 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
-use crate::exchanges;
-
 /// The wait that a thread settles at under lasting overload. A check-in waits three times.
 const TARGET: Duration = Duration::from_millis(18);
 /// A thread that has been keeping up refuses nothing until the wait is this long.
@@ -55,6 +53,7 @@ struct Lag {
     /// At the last look. Only a thread that was keeping up has stalls: overload makes gaps and silences of its own, and
     /// each would let in the work that makes the next. See `journal/bug-kd4-overload-passed-for-a-stall.md`.
     was_behind: bool,
+    is_backed_up: bool,
     valve: Valve,
 }
 
@@ -92,7 +91,7 @@ pub(crate) fn refuses() -> bool {
             }
             let wait = lag.wait(now);
             lag.valve.adjust(if lag.is_catching_up(now) { Duration::ZERO } else { wait }, passed);
-            lag.was_behind = wait > TARGET || lag.valve.bias > 0.0 || exchanges::are_backed_up();
+            lag.was_behind = wait > TARGET || lag.valve.bias > 0.0 || lag.is_backed_up;
         }
         lag.valve.refuses()
     })
@@ -104,6 +103,11 @@ pub fn expect_burst(silence: Duration) {
     if (SILENCE..STALL.end).contains(&silence) {
         *BURST_UNTIL.lock().expect("no holder panics") = Some(Instant::now() + CATCH_UP * silence);
     }
+}
+
+/// Notes whether the calling thread has more hellos waiting than it can answer soon. It is then behind, however quick its turns.
+pub(crate) fn note_queue(is_backed_up: bool) {
+    LAG.with_borrow_mut(|lag| lag.is_backed_up = is_backed_up);
 }
 
 /// Whether the calling thread is working off what piled up during a stall.
@@ -248,7 +252,7 @@ pub(crate) mod tests {
 
     /// Has the calling thread note whether it is behind, with no stall to its credit.
     pub fn look_afresh() {
-        LAG.take();
+        note_queue(LAG.take().is_backed_up);
         refuses();
         work(TICK);
         refuses();

@@ -2,7 +2,6 @@
 //! a view does, and so that a round's answers leave in one write.
 
 use std::{
-    cell::RefCell,
     future::poll_fn,
     mem::replace,
     sync::{
@@ -10,7 +9,7 @@ use std::{
         atomic::{AtomicU32, Ordering::Relaxed},
     },
     task::{Context, Poll},
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::Duration,
 };
 
 use bytes::{Buf, Bytes};
@@ -20,7 +19,7 @@ use h2::{
     server::{Builder, Connection, SendResponse},
 };
 use http::{
-    HeaderValue, Method, Request, Response,
+    Method, Request, Response,
     header::{CACHE_CONTROL, CONNECTION, CONTENT_LENGTH, DATE},
 };
 use tokio::{
@@ -36,6 +35,7 @@ use crate::{
     charges::{Outgoing, Tab, outgoing, request_bytes},
     cork::Cork,
     permits::Permits,
+    site::date,
 };
 
 /// Requests that one connection may have in progress.
@@ -172,17 +172,6 @@ fn send(answer: Response<Outgoing>, is_head: bool, mut reply: SendResponse<Outgo
         let _ = stream.send_data(body, true);
     }
     closes
-}
-
-fn date() -> HeaderValue {
-    thread_local!(static LAST: RefCell<Option<(u64, HeaderValue)>> = const { RefCell::new(None) });
-    let now = SystemTime::now();
-    let second = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    LAST.with_borrow_mut(|last| {
-        last.take_if(|(then, _)| *then != second);
-        let spell = || httpdate::fmt_http_date(now).try_into().expect("it is plain ASCII");
-        last.get_or_insert_with(|| (second, spell())).1.clone()
-    })
 }
 
 #[cfg(test)]

@@ -1,38 +1,42 @@
-//! From an accepted socket to a conversation, on the thread that suits it.
+//! Starting a server, and what all its connections share.
 
 use std::{
-    cell::Cell,
     convert::Infallible,
     future::poll_fn,
-    io::ErrorKind,
-    sync::Arc,
+    sync::{Arc, Mutex},
     task::Poll,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use futures_util::FutureExt;
-use http::{Request, header::CONNECTION};
-use http_body_util::Full;
-use hyper::service::service_fn;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
-use transport::{Activity, Handler, Limits, Watched, converse};
+use tokio_util::task::AbortOnDropHandle;
+use transport::{Connections, Limits};
 
 use crate::{
-    RequestBody, Site, Threads, Tls,
+    Site, Threads, Tls,
     accept::accept,
     any_origin::AnyOrigin,
-    charges::{outgoing, request_bytes},
+    event_loop,
+    inbox::{Inbox, Leash},
     multiplexed,
-    pacing::{AFTER_HANDSHAKE, Shed},
     permits::Permits,
-    socket::{Ending, Socket},
-    threads::is_swamped,
+    stream::Stream,
 };
 
 /// Requests that all HTTP/2 connections together may have in progress. HTTP/1.1 has [`Limits::connections`].
 const MAX_STREAMS_IN_ALL: usize = 1 << 16;
 /// An HTTP/2 connection that is over this soon, as a phone's is, stays on its first thread.
 const SHORT_LIFE: Duration = Duration::from_millis(100);
+
+pub(crate) struct Server<S> {
+    pub tls: Tls,
+    pub site: Arc<S>,
+    pub threads: Arc<Threads>,
+    pub connections: Mutex<Connections<Leash>>,
+    permits: Permits,
+    idle_timeout: Duration,
+}
 
 /// Serves HTTP/1.1 and HTTP/2 over TLS. Call it on [`Threads::first`], with a listener from [`Threads::listen`].
 pub async fn serve(
@@ -42,59 +46,32 @@ pub async fn serve(
     limits: Limits,
     threads: Arc<Threads>,
 ) -> Infallible {
-    let permits = Permits::new(MAX_STREAMS_IN_ALL);
-    let shared = Arc::new((tls, Arc::new(AnyOrigin(site)), threads.clone()));
-    let start = move |socket, activity: Arc<Activity>| {
-        let (shared, permits) = (shared.clone(), permits.clone());
-        tokio::spawn(async move {
-            let ((tls, site, threads), ending) = (&*shared, Ending::default());
-            let site = site.clone();
-            let socket = Watched::new(Socket::new(socket, ending.clone()), activity.clone());
-            // Each stage is boxed, so that a connection is as small as the one that it is in.
-            let stream = match Box::pin(tls.accept(socket, is_swamped)).await {
-                Ok(stream) => stream,
-                Err(why) if why.kind() == ErrorKind::ResourceBusy => return threads.note_shed(),
-                Err(_) => return,
-            };
-            if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-                let conversation =
-                    multiplexed::converse(stream, activity, site, permits, limits.idle_timeout);
-                follow_the_load(Box::pin(conversation), threads.clone()).await;
-            } else {
-                let service = service(site, activity.clone(), ending, threads.clone());
-                Box::pin(converse(stream, activity, None, service)).await;
-            }
-        })
-    };
-    let Err(why) = accept(listener, limits, &threads, start).await;
-    panic!("the runtime cannot watch the listener that it made: {why}")
+    let server = Arc::new(Server {
+        tls,
+        site: Arc::new(AnyOrigin(site)),
+        threads: threads.clone(),
+        connections: Connections::of(&listener, limits).into(),
+        permits: Permits::new(MAX_STREAMS_IN_ALL),
+        idle_timeout: limits.idle_timeout,
+    });
+    let (mut loops, inboxes) =
+        (JoinSet::new(), Vec::from_iter(threads.all().map(|_| Arc::<Inbox>::default())));
+    for (thread, inbox) in threads.all().zip(&inboxes) {
+        loops.spawn_on(event_loop::run(server.clone(), inbox.clone()), thread);
+    }
+    tokio::select! {
+        Err(why) = accept(listener, &server.connections, &threads, &inboxes) => panic!("cannot watch the listener: {why}"),
+        ended = loops.join_next() => panic!("a serving thread cannot watch its connections: {ended:?}"),
+    }
 }
 
-/// `site`, for one HTTP/1.1 connection.
-fn service(
-    site: Arc<impl Site>,
-    activity: Arc<Activity>,
-    ending: Ending,
-    threads: Arc<Threads>,
-) -> impl Handler {
-    let is_first = Cell::new(true);
-    service_fn(move |request: Request<transport::RequestBody>| {
-        let claim = activity.claim(request_bytes(&request));
-        let payer = is_first.get().then(|| threads.clone());
-        let request = request.map(|body| RequestBody::http1(body, is_first.take(), claim));
-        let (site, activity, ending) = (site.clone(), activity.clone(), ending.clone());
-        async move {
-            let _claim = request.body().claim();
-            let answer = site.answer(request).await;
-            if let Some(threads) = payer.filter(|_| answer.extensions().get::<Shed>().is_some()) {
-                threads.pacing.charge(AFTER_HANDSHAKE, Instant::now());
-            }
-            if answer.headers().get(CONNECTION).is_some_and(|value| value == "close") {
-                ending.announce();
-            }
-            Ok::<_, Infallible>(outgoing(answer, &activity).map(Full::new))
-        }
-    })
+impl<S: Site> Server<S> {
+    /// Gives a connection that speaks HTTP/2 a task of its own.
+    pub fn multiplex(&self, stream: Stream) -> AbortOnDropHandle<()> {
+        let (activity, site, permits) = (stream.activity().clone(), self.site.clone(), self.permits.clone());
+        let conversation = multiplexed::converse(stream, activity, site, permits, self.idle_timeout);
+        AbortOnDropHandle::new(tokio::spawn(follow_the_load(Box::pin(conversation), self.threads.clone())))
+    }
 }
 
 /// Runs a lasting `connection` a stint at a time. One ends when it is woken and `threads` would have it elsewhere.

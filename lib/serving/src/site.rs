@@ -1,5 +1,10 @@
 //! What is served, whichever version of HTTP carries it.
 
+use std::{
+    cell::RefCell,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, Response, StatusCode, header::RETRY_AFTER};
 use transport::Problem;
@@ -30,4 +35,16 @@ pub fn refusal(problem: Problem) -> Response<Bytes> {
         response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
     }
     response
+}
+
+/// For the `Date` header.
+pub(crate) fn date() -> HeaderValue {
+    thread_local!(static LAST: RefCell<Option<(u64, HeaderValue)>> = const { RefCell::new(None) });
+    let now = SystemTime::now();
+    let second = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    LAST.with_borrow_mut(|last| {
+        last.take_if(|(then, _)| *then != second);
+        let spell = || httpdate::fmt_http_date(now).try_into().expect("it is plain ASCII");
+        last.get_or_insert_with(|| (second, spell())).1.clone()
+    })
 }

@@ -1,137 +1,156 @@
 //! An accepted socket that makes as few system calls as it can. The kernel is half of what a phone's connection costs.
 //!
-//! - It is read and written first, and registered with the runtime only when it must wait. A hello is nearly always
-//!   there already, and an answer nearly always fits.
-//! - It is registered with whichever thread uses it. If it stayed with another, each request would wait for a round of
-//!   both, and the one that serves it could not tell how long.
+//! - It is read and written first, and registered only when it must wait. A hello is nearly always there already, and an
+//!   answer nearly always fits.
+//! - A short read shows that nothing is left, so no call is made only to learn that.
 //! - Its last answer leaves in one packet with the end of the connection.
+//! - Once it has left the event loop, it is registered with whichever thread uses it. If it stayed with another, each
+//!   request would wait for a round of both, and the one that serves it could not tell how long.
 
 use std::{
-    io::{self, ErrorKind, IoSlice},
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    io::{self, ErrorKind},
+    os::fd::{AsRawFd, OwnedFd},
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     task::{Context, Poll, ready},
 };
 
+use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
 use rustix::{
     io::Errno,
-    net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, recv, send, sendmsg, shutdown},
+    net::{RecvFlags, SendFlags, Shutdown, recv, send, shutdown},
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
-    net::TcpStream,
+    io::{AsyncRead, AsyncWrite, ReadBuf, unix::AsyncFd},
     runtime::{self, Handle},
 };
 
-/// A move forgets who was waiting for it, so a task that changes threads must poll it again.
 pub(crate) struct Socket {
-    state: State,
-    has_been_read: bool,
-    ending: Ending,
+    fd: Arc<OwnedFd>,
+    watcher: Watcher,
+    may_read: bool,
+    /// The client's end is closed. No event will say so again, so a short read proves nothing.
+    has_hung_up: bool,
+    is_ending: bool,
 }
 
-enum State {
-    Unregistered(OwnedFd),
-    Registered(TcpStream, runtime::Id),
-    /// Registering it failed, which closed it.
-    Closed,
-}
-
-/// Tells a [`Socket`] that it will be shut down straight after what is written next.
-#[derive(Clone, Default)]
-pub(crate) struct Ending(Arc<AtomicBool>);
-
-impl Ending {
-    pub fn announce(&self) {
-        self.0.store(true, Relaxed);
-    }
+enum Watcher {
+    /// It wakes nobody. The event loop polls its connection after each event.
+    Loop { registered: Option<Interest>, wanted: Interest },
+    /// A move forgets who was waiting for it, so a task that changes threads must poll it again.
+    Runtime(Option<(AsyncFd<Arc<OwnedFd>>, runtime::Id)>),
 }
 
 impl Socket {
     /// `fd` must be non-blocking.
-    pub fn new(fd: OwnedFd, ending: Ending) -> Self {
-        Self { state: State::Unregistered(fd), has_been_read: false, ending }
+    pub fn new(fd: Arc<OwnedFd>) -> Self {
+        let watcher = Watcher::Loop { registered: None, wanted: Interest::READABLE };
+        Self { fd, watcher, may_read: true, has_hung_up: false, is_ending: false }
     }
 
-    fn fd(&self) -> io::Result<BorrowedFd<'_>> {
-        match &self.state {
-            State::Unregistered(fd) => Ok(fd.as_fd()),
-            State::Registered(stream, _) => Ok(stream.as_fd()),
-            State::Closed => Err(ErrorKind::NotConnected.into()),
+    /// Has the event loop tell it of whatever it waits for. Closing it ends that.
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        let Watcher::Loop { registered, wanted } = &mut self.watcher else { return Ok(()) };
+        let source = &mut SourceFd(&self.fd.as_raw_fd());
+        match registered.replace(*wanted) {
+            None => registry.register(source, token, *wanted),
+            Some(before) if before != *wanted => registry.reregister(source, token, *wanted),
+            Some(_) => Ok(()),
         }
     }
 
-    /// The socket, registered with the calling thread.
-    fn here(&mut self) -> io::Result<&mut TcpStream> {
-        let here = Handle::current().id();
-        if !matches!(self.state, State::Registered(_, runtime) if runtime == here) {
-            let stream = match std::mem::replace(&mut self.state, State::Closed) {
-                State::Unregistered(fd) => fd.into(),
-                State::Registered(stream, _) => stream.into_std()?,
-                State::Closed => return Err(ErrorKind::NotConnected.into()),
-            };
-            self.state = State::Registered(TcpStream::from_std(stream)?, here);
+    pub fn note(&mut self, event: &Event) {
+        self.has_hung_up |= event.is_read_closed() || event.is_error();
+        self.may_read |= event.is_readable() || self.has_hung_up;
+    }
+
+    /// From now on it wakes the task that polls it.
+    pub fn leave_the_loop(&mut self, registry: &Registry) -> io::Result<()> {
+        match std::mem::replace(&mut self.watcher, Watcher::Runtime(None)) {
+            Watcher::Loop { registered: Some(_), .. } => {
+                registry.deregister(&mut SourceFd(&self.fd.as_raw_fd()))
+            }
+            _ => Ok(()),
         }
-        let State::Registered(stream, _) = &mut self.state else { unreachable!("it was just registered") };
-        Ok(stream)
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        self.has_hung_up
+    }
+
+    /// Says that it will be shut down or closed straight after what is written next.
+    pub fn expect_end(&mut self) {
+        self.is_ending = true;
+    }
+
+    pub fn shut_down(&self) -> io::Result<()> {
+        Ok(shutdown(&self.fd, Shutdown::Write)?)
     }
 }
 
+/// Registers `fd` with the calling thread's runtime.
+#[expect(unsafe_code, reason = "Tokio cannot tell from a type that its descriptor stays the same")]
+pub(crate) fn watch(fd: Arc<OwnedFd>) -> io::Result<AsyncFd<Arc<OwnedFd>>> {
+    // SAFETY: an `OwnedFd` stays open, and the same, for as long as it is shared. No caller replaces it with `get_mut`.
+    Ok(unsafe { AsyncFd::register(fd) }?)
+}
+
+/// `fd`, as registered with the calling thread.
+fn here<'a>(
+    fd: &Arc<OwnedFd>,
+    registered: &'a mut Option<(AsyncFd<Arc<OwnedFd>>, runtime::Id)>,
+) -> io::Result<&'a AsyncFd<Arc<OwnedFd>>> {
+    let here = Handle::current().id();
+    let kept = registered.take().filter(|(_, runtime)| *runtime == here).map(|(watched, _)| Ok(watched));
+    Ok(&registered.insert((kept.unwrap_or_else(|| watch(fd.clone()))?, here)).0)
+}
+
 impl AsyncRead for Socket {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        to: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if !std::mem::replace(&mut self.has_been_read, true) {
-            match recv(self.fd()?, to.initialize_unfilled(), RecvFlags::empty()) {
-                Err(Errno::AGAIN) => {}
-                received => {
-                    to.advance(received?.0);
-                    return Poll::Ready(Ok(()));
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, to: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let Self { fd, watcher, may_read, has_hung_up, .. } = self.get_mut();
+        while !*may_read {
+            let Watcher::Runtime(registered) = watcher else { return Poll::Pending };
+            let mut readiness = ready!(here(fd, registered)?.poll_read_ready(cx))?;
+            (*may_read, *has_hung_up) = (true, readiness.ready().is_read_closed());
+            readiness.clear_ready();
+        }
+        match recv(&*fd, to.initialize_unfilled(), RecvFlags::empty()) {
+            Err(Errno::AGAIN) => {
+                *may_read = false;
+                if matches!(watcher, Watcher::Runtime(_)) {
+                    cx.waker().wake_by_ref();
                 }
+                Poll::Pending
+            }
+            received => {
+                let (count, _) = received?;
+                *has_hung_up |= count == 0;
+                *may_read = *has_hung_up || count == to.remaining();
+                to.advance(count);
+                Poll::Ready(Ok(()))
             }
         }
-        Pin::new(self.here()?).poll_read(cx, to)
     }
 }
 
 impl AsyncWrite for Socket {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
+        let Self { fd, watcher, is_ending, .. } = self.get_mut();
         let mut flags = SendFlags::NOSIGNAL;
-        flags.set(SendFlags::MORE, self.ending.0.load(Relaxed));
-        let transmit = |fd: BorrowedFd<'_>| match slices {
-            [only] => send(fd, only, flags),
-            _ => sendmsg(fd, slices, &mut SendAncillaryBuffer::default(), flags),
-        };
-        match transmit(self.fd()?) {
-            Err(Errno::AGAIN) => {}
-            sent => return Poll::Ready(Ok(sent?)),
-        }
-        let stream = self.here()?;
+        flags.set(SendFlags::MORE, *is_ending);
         loop {
-            ready!(stream.poll_write_ready(cx))?;
-            match stream.try_io(Interest::WRITABLE, || Ok(transmit(stream.as_fd())?)) {
-                Err(why) if why.kind() == ErrorKind::WouldBlock => {}
-                sent => return Poll::Ready(sent),
+            match (send(&*fd, bytes, flags), &mut *watcher) {
+                (Err(Errno::AGAIN), Watcher::Loop { wanted, .. }) => {
+                    *wanted |= Interest::WRITABLE;
+                    return Poll::Pending;
+                }
+                (Err(Errno::AGAIN), Watcher::Runtime(registered)) => {
+                    ready!(here(fd, registered)?.poll_write_ready(cx))?.clear_ready();
+                }
+                (Ok(0), _) if !bytes.is_empty() => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
+                (sent, _) => return Poll::Ready(Ok(sent?)),
             }
         }
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -139,7 +158,7 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(shutdown(self.fd()?, Shutdown::Write)?))
+        Poll::Ready(self.shut_down())
     }
 }
 
@@ -163,7 +182,9 @@ mod tests {
         let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (accepted, _) = listener.accept().unwrap();
         accepted.set_nonblocking(true).unwrap();
-        (Socket::new(accepted.into(), Ending::default()), client)
+        let mut socket = Socket::new(Arc::new(accepted.into()));
+        socket.leave_the_loop(mio::Poll::new().unwrap().registry()).unwrap();
+        (socket, client)
     }
 
     #[test]

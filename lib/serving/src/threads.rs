@@ -19,15 +19,10 @@ use tokio::{
     runtime::{Builder, Handle},
 };
 
-use crate::{
-    exchanges, lag,
-    pacing::{BEFORE_HANDSHAKE, Pacing},
-};
+use crate::pacing::{BEFORE_HANDSHAKE, Pacing};
 
 /// The usual length of a round. A thread that runs out of work sooner naps for the rest.
 const ROUND: Duration = Duration::from_millis(3);
-/// A thread with this many tasks takes no more if another can. Connections that are quiet now may all be busy later.
-const CROWDED_TASKS: usize = 192;
 /// Connections are spread over enough threads to keep each no busier than this.
 const TARGET_LOAD: f64 = 0.5;
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
@@ -51,8 +46,6 @@ struct Demand {
 struct Worker {
     handle: Handle,
     timesheet: Arc<Mutex<Timesheet>>,
-    /// Connections that are on their way to it.
-    promised: Arc<AtomicUsize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -106,7 +99,7 @@ impl Threads {
     }
 
     /// How many threads the work of the last moments calls for.
-    fn in_use(&self) -> usize {
+    pub(crate) fn in_use(&self) -> usize {
         let mut demand = self.demand.lock().expect("no holder panics");
         if demand.measured.elapsed() >= MEASURE_EVERY {
             let worked: Duration = self.workers.iter().map(|worker| worker.timesheet().worked()).sum();
@@ -119,24 +112,8 @@ impl Threads {
         demand.threads
     }
 
-    /// Has a thread run `start`, which spawns a task there for each of `count` new connections.
-    pub(crate) fn hand_over(&self, count: usize, start: impl FnOnce() + Send + 'static) {
-        let worker = self.for_new();
-        if worker.handle.id() == Handle::current().id() {
-            return start();
-        }
-        let promised = worker.promised.clone();
-        promised.fetch_add(count, Relaxed);
-        worker.handle.spawn(async move {
-            start();
-            promised.fetch_sub(count, Relaxed);
-        });
-    }
-
-    fn for_new(&self) -> &Worker {
-        let emptiest = |count| self.workers[..count].iter().min_by_key(|worker| worker.tasks());
-        let in_use = emptiest(self.in_use()).filter(|worker| worker.tasks() < CROWDED_TASKS);
-        in_use.or_else(|| emptiest(self.workers.len())).expect("there is at least one")
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Handle> {
+        self.workers.iter().map(|worker| &worker.handle)
     }
 
     /// A number for a connection that speaks HTTP/2, and so is likely to stay, and to be busy at times.
@@ -148,13 +125,6 @@ impl Threads {
     pub(crate) fn for_seat(&self, seat: usize) -> &Handle {
         &self.workers[seat % self.in_use()].handle
     }
-}
-
-/// Whether the calling thread should close a new connection unanswered, and so finish those that it has in time.
-/// One that is behind with only a few has been held up, and will catch up.
-pub(crate) fn is_swamped() -> bool {
-    let is_crowded = Handle::current().metrics().num_alive_tasks() >= CROWDED_TASKS;
-    is_crowded && (lag::refuses() || exchanges::are_backed_up() && !lag::is_catching_up())
 }
 
 impl Worker {
@@ -178,11 +148,7 @@ impl Worker {
         thread::Builder::new()
             .name("serving".into())
             .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-        Ok(Self { handle, timesheet, promised: Arc::default() })
-    }
-
-    fn tasks(&self) -> usize {
-        self.handle.metrics().num_alive_tasks() + self.promised.load(Relaxed)
+        Ok(Self { handle, timesheet })
     }
 
     fn timesheet(&self) -> Timesheet {
@@ -209,10 +175,7 @@ impl Timesheet {
 
 #[cfg(test)]
 mod tests {
-    use std::{pin::Pin, sync::mpsc};
-
-    use futures_util::FutureExt;
-    use tokio::task::{JoinSet, yield_now};
+    use std::sync::mpsc;
 
     use super::*;
 
@@ -233,54 +196,5 @@ mod tests {
         all_sent.send(()).unwrap();
         let last_waited = reports.iter().max().unwrap();
         assert!(last_waited <= 200, "{last_waited} of its own went first");
-    }
-
-    #[tokio::test]
-    async fn a_long_queue_of_handshakes_swamps_a_thread_however_quick_its_turns() {
-        let (mut handshakes, begun) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
-        for (callers, swamps) in [(CROWDED_TASKS, false), (1000, true)] {
-            while handshakes.len() < callers {
-                let begun = begun.clone();
-                handshakes.spawn(async move {
-                    begun.fetch_add(1, Relaxed);
-                    let _announced = exchanges::announce([9; 32]).await;
-                    std::future::pending::<()>().await;
-                });
-            }
-            while begun.load(Relaxed) < callers {
-                yield_now().await;
-            }
-            assert_eq!(is_swamped(), swamps);
-        }
-        handshakes.shutdown().await;
-        assert!(!exchanges::are_backed_up());
-    }
-
-    /// Handshakes that are announced or wait to be, and that are not run again until the test yields.
-    fn begin_handshakes(count: usize) -> Vec<Pin<Box<impl Future<Output = Option<exchanges::Announced>>>>> {
-        let mut all = Vec::from_iter((0..count).map(|_| Box::pin(exchanges::announce([9; 32]))));
-        all.iter_mut().for_each(|it| assert!(it.now_or_never().is_none()));
-        all
-    }
-
-    #[tokio::test]
-    async fn kd4_a_thread_that_shares_its_core_stays_swamped_while_handshakes_queue() {
-        let _crowd = JoinSet::from_iter((0..CROWDED_TASKS).map(|_| std::future::pending::<()>()));
-        let _queue = begin_handshakes(1000);
-        lag::tests::look_afresh();
-        for _ in 0..3 {
-            thread::sleep(2 * lag::STALL.start);
-            assert!(is_swamped());
-        }
-    }
-
-    #[tokio::test]
-    async fn kd4_no_handshake_is_made_for_a_caller_who_has_queued_for_a_second() {
-        let mut queue = begin_handshakes(1000);
-        let last = queue.pop().unwrap();
-        lag::tests::work(Duration::from_millis(1100));
-        drop(queue);
-        assert!(last.await.is_none());
-        assert!(exchanges::announce([9; 32]).await.is_some());
     }
 }

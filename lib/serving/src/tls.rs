@@ -2,12 +2,8 @@
 //! and views are proven. A handshake is most of what a check-in costs, so the cheapest sound choices come first.
 //! The key exchange is the client's choice: to refuse its first would cost both sides a round trip.
 
-use std::{
-    io,
-    sync::{Arc, LazyLock},
-};
+use std::sync::{Arc, LazyLock};
 
-use futures_util::future::OptionFuture;
 use rustls::{
     CipherSuiteCommon, NamedGroup, ServerConfig, SupportedCipherSuite, Tls13CipherSuite,
     crypto::{
@@ -15,20 +11,22 @@ use rustls::{
         aws_lc_rs::{cipher_suite, default_provider, kx_group},
         tls13::HkdfUsingHmac,
     },
-    server::{Acceptor, NoServerSessionStorage},
+    server::NoServerSessionStorage,
 };
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::{LazyConfigAcceptor, StartHandshake, server::TlsStream};
-use tokio_util::io::InspectReader;
 
 use crate::{
     Certificates,
-    exchanges::{HybridTogether, Together, announce, guess_share},
+    exchanges::Prepared,
+    hello::key_shares,
     sha256::{HashSha256, HmacSha256},
 };
 
-/// How far into a hello its key share is looked for.
-const SEARCHED_BYTES: usize = 4096;
+static GROUPS: [&dyn SupportedKxGroup; 4] = [
+    &Prepared(&kx_group::X25519),
+    &Prepared(&kx_group::X25519MLKEM768),
+    kx_group::SECP256R1,
+    kx_group::SECP384R1,
+];
 
 static AES_128_GCM_SHA256: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     let stock = cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().expect("its name says so");
@@ -39,10 +37,14 @@ static AES_128_GCM_SHA256: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     }
 });
 
-/// A configuration for each key exchange. Given them all at once, rustls would insist on the strongest that the
-/// client knows, and send it back for another share.
+/// A public server's settings for TLS.
 #[derive(Clone)]
-pub struct Tls(Arc<[(NamedGroup, Arc<ServerConfig>)]>);
+pub struct Tls {
+    /// Given all the groups at once, rustls would insist on the strongest that the client knows, and send it back for
+    /// another share.
+    for_each_group: Vec<(NamedGroup, Arc<ServerConfig>)>,
+    for_any_group: Arc<ServerConfig>,
+}
 
 /// Who calls a server most. It decides the version of HTTP for a client that offers both.
 #[derive(Clone, Copy)]
@@ -56,52 +58,38 @@ pub enum Callers {
 impl Tls {
     /// Each handshake uses `certificates` as they are at that moment.
     pub fn new(certificates: &Arc<Certificates>, callers: Callers) -> anyhow::Result<Self> {
-        // Processors have instructions for SHA-256, and none for SHA-384.
-        let cipher_suites = vec![
-            SupportedCipherSuite::Tls13(&AES_128_GCM_SHA256),
-            cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
-            cipher_suite::TLS13_AES_256_GCM_SHA384,
-        ];
-        let config = |group: &'static dyn SupportedKxGroup| {
-            let (cipher_suites, kx_groups) = (cipher_suites.clone(), vec![group]);
+        let config = |groups: &[&'static dyn SupportedKxGroup]| {
+            let (cipher_suites, kx_groups) = (cipher_suites(), groups.to_vec());
             let provider = CryptoProvider { cipher_suites, kx_groups, ..default_provider() };
             let mut config = server_config(certificates.clone(), provider)?;
             config.alpn_protocols = match callers {
                 Callers::Phones => vec![b"http/1.1".to_vec(), b"h2".to_vec()],
                 Callers::Relays => vec![b"h2".to_vec(), b"http/1.1".to_vec()],
             };
-            Ok((group.name(), Arc::new(config)))
+            config.enable_secret_extraction = true;
+            anyhow::Ok(Arc::new(config))
         };
-        let groups: [&dyn SupportedKxGroup; _] =
-            [&Together, &HybridTogether, kx_group::SECP256R1, kx_group::SECP384R1];
-        groups.into_iter().map(config).collect::<anyhow::Result<_>>().map(Self)
+        let each = GROUPS.iter().map(|group| Ok((group.name(), config(&[*group])?)));
+        Ok(Self { for_each_group: each.collect::<anyhow::Result<_>>()?, for_any_group: config(&GROUPS)? })
     }
 
-    /// `refuses` is asked once the hello is here, before any cryptography. A caller who is shed gets `ResourceBusy`.
-    pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        mut socket: S,
-        refuses: impl FnOnce() -> bool,
-    ) -> io::Result<TlsStream<S>> {
-        let mut seen = Vec::new();
-        let inspected = InspectReader::new(&mut socket, |bytes| {
-            if seen.len() < SEARCHED_BYTES {
-                seen.extend_from_slice(bytes);
-            }
-        });
-        let hello = LazyConfigAcceptor::new(Acceptor::default(), inspected).await?.accepted;
-        if refuses() {
-            return Err(io::ErrorKind::ResourceBusy.into());
-        }
-        let ours = |wanted: &NamedGroup| self.0.iter().find(|(group, _)| group == wanted);
-        let choice = hello.client_hello().named_groups().and_then(|groups| groups.iter().find_map(ours));
-        let (group, config) = choice.unwrap_or(&self.0[0]);
-        let announced = OptionFuture::from(guess_share(&seen, *group).map(announce)).await;
-        let announced = announced.map(|in_time| in_time.ok_or(io::ErrorKind::ResourceBusy)).transpose()?;
-        let handshake = StartHandshake::from_parts(hello, socket).into_stream(config.clone());
-        drop((announced, seen));
-        handshake.await
+    /// The configuration for the client that sent `hello`, and the key share that rustls should then choose.
+    pub(crate) fn choose<'a>(&self, hello: &'a [u8]) -> (Arc<ServerConfig>, Option<(NamedGroup, &'a [u8])>) {
+        let ours = |share: (NamedGroup, _)| {
+            let (_, config) = self.for_each_group.iter().find(|(group, _)| *group == share.0)?;
+            Some((config.clone(), Some(share)))
+        };
+        key_shares(hello).find_map(ours).unwrap_or_else(|| (self.for_any_group.clone(), None))
     }
+}
+
+/// The cheapest first. Processors have instructions for SHA-256, and none for SHA-384.
+pub fn cipher_suites() -> Vec<SupportedCipherSuite> {
+    vec![
+        SupportedCipherSuite::Tls13(&AES_128_GCM_SHA256),
+        cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        cipher_suite::TLS13_AES_256_GCM_SHA384,
+    ]
 }
 
 /// TLS 1.3 with `provider`'s algorithms, in its order.

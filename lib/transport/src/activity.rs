@@ -69,6 +69,16 @@ impl<S> Watched<S> {
         Self { socket, activity, hung_up: false, passed: 0 }
     }
 
+    /// The socket. What is read or written through this is not noted.
+    pub fn get_mut(&mut self) -> &mut S {
+        &mut self.socket
+    }
+
+    /// Where its progress is noted.
+    pub fn activity(&self) -> &Arc<Activity> {
+        &self.activity
+    }
+
     fn pass(&mut self, bytes: usize) {
         let before = self.passed.max(FREE_BUFFERS);
         self.passed = MAX_BUFFERS.min(self.passed + bytes);
@@ -153,7 +163,7 @@ impl Activity {
     }
 
     /// Changes the turn but not the clock, so that a body sent drop by drop gains nothing.
-    pub(crate) fn switch(&self, from: Turn, to: Turn) {
+    pub fn switch(&self, from: Turn, to: Turn) {
         let _ = self.turn.compare_exchange(from as u8, to as u8, Relaxed, Relaxed);
     }
 

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::{net::TcpListener, task::JoinHandle};
+use tokio::net::TcpListener;
 
 use crate::{
     activity::{Activity, Turn},
@@ -59,23 +59,32 @@ impl Limits {
     }
 }
 
+/// A server's hold on one connection. Dropping it closes the connection.
+pub trait Served {
+    /// When connections must be shed, an address that has more than one in so many of them pays first.
+    const LARGE_SHARE_ONE_IN: usize;
+
+    /// Whether it has closed by itself.
+    fn has_ended(&self) -> bool;
+
+    /// Its caller's address. That is asked for only when connections must be shed, and is not kept.
+    fn caller(&self) -> Option<IpAddr>;
+}
+
 /// A server's open connections. Dropping it closes them all.
-pub struct Connections {
+pub struct Connections<S> {
     limits: Limits,
     memory: Arc<Memory>,
-    open: Vec<Connection>,
+    open: Vec<Connection<S>>,
     tidy_at: usize,
 }
 
-/// Dropping it closes the connection.
-struct Connection {
+struct Connection<S> {
     activity: Arc<Activity>,
-    task: JoinHandle<()>,
-    /// The caller's address, or its /64. Public ports do not ask.
-    source: Option<IpAddr>,
+    served: S,
 }
 
-impl Connections {
+impl<S: Served> Connections<S> {
     /// For those that `listener` will accept.
     pub fn of(listener: &TcpListener, limits: Limits) -> Self {
         // Strangers may never take the descriptors that this process needs for its files and its own calls.
@@ -99,7 +108,7 @@ impl Connections {
     /// Closes the connections that have held the most for the longest, if together they hold too much.
     pub fn make_room(&mut self) {
         let now = Instant::now();
-        let weigh = |Connection { activity, .. }: &Connection| {
+        let weigh = |Connection { activity, .. }: &Connection<S>| {
             let unused = if activity.is(Turn::Handler) { Duration::ZERO } else { activity.waited(now) };
             activity.account.weigh(unused)
         };
@@ -118,25 +127,21 @@ impl Connections {
     }
 
     /// Takes charge of a new connection, making room for it if need be.
-    pub fn admit(&mut self, activity: Arc<Activity>, task: JoinHandle<()>, caller: Option<IpAddr>) {
+    pub fn admit(&mut self, activity: Arc<Activity>, served: S) {
         let cap = self.limits.connections;
         if self.open.len() >= self.tidy_at.min(cap) {
             self.sweep();
             self.shed_to(cap.saturating_sub(cap.div_ceil(SHED_ONE_IN)));
         }
-        let source = caller.map(|caller| match caller.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        });
-        self.open.push(Connection { activity, task, source });
+        self.open.push(Connection { activity, served });
     }
 
     /// Forgets the connections that have ended, and closes those that have timed out.
     pub fn sweep(&mut self) {
         let (now, limits) = (Instant::now(), self.limits);
-        self.open.retain(|Connection { activity, task, .. }| {
+        self.open.retain(|Connection { activity, served }| {
             let timeout = if activity.is(Turn::Idle) { limits.idle_timeout } else { limits.request_timeout };
-            !task.is_finished() && (activity.is(Turn::Handler) || activity.waited(now) < timeout)
+            !served.has_ended() && (activity.is(Turn::Handler) || activity.waited(now) < timeout)
         });
         self.tidy_at = MIN_TIDY.max(2 * self.open.len());
     }
@@ -147,29 +152,32 @@ impl Connections {
         self.shed_to(self.open.len() - self.open.len().div_ceil(SHED_ONE_IN));
     }
 
-    /// Keeps those that wait for us, and then those that we have waited for least. But an address that has more than
-    /// half of all pays first, so that a flood from one place sheds nobody else.
+    /// Keeps those that wait for us, and then those that we have waited for least. But addresses that have a large share
+    /// pay first, from the largest down, so that a flood from one place sheds nobody else.
     fn shed_to(&mut self, keep: usize) {
         if self.open.len() > keep {
-            let now = Instant::now();
+            let sources = Vec::from_iter(self.open.iter().map(|it| it.served.caller().map(source)));
             let mut counts = BTreeMap::<_, usize>::new();
-            self.open.iter().filter_map(|it| it.source).for_each(|it| *counts.entry(it).or_default() += 1);
-            counts.retain(|_, count| 2 * *count > self.open.len());
+            sources.iter().flatten().for_each(|it| *counts.entry(*it).or_default() += 1);
+            counts.retain(|_, count| S::LARGE_SHARE_ONE_IN * *count > sources.len());
+            let (now, mut open) = (Instant::now(), Vec::from_iter(self.open.drain(..).zip(sources)));
             // Cached, because the connections go on changing while we sort.
-            self.open.sort_by_cached_key(|Connection { activity, source, .. }| {
+            open.sort_by_cached_key(|(Connection { activity, .. }, source)| {
                 (
-                    source.is_some_and(|it| counts.contains_key(&it)),
+                    source.and_then(|it| counts.get(&it)),
                     Reverse(activity.is(Turn::Handler)),
                     activity.waited(now),
                 )
             });
-            self.open.truncate(keep);
+            self.open.extend(open.into_iter().take(keep).map(|(connection, _)| connection));
         }
     }
 }
 
-impl Drop for Connection {
-    fn drop(&mut self) {
-        self.task.abort();
+/// The address, or its /64.
+fn source(caller: IpAddr) -> IpAddr {
+    match caller.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
     }
 }

@@ -32,7 +32,7 @@ pub use bearer::{BearerToken, NotABearerToken, shown_bearer};
 pub use body::{RequestBody, read_body};
 pub use bytes::Bytes;
 pub use client::{CallError, Client, Response, time_on_a_narrow_line};
-pub use connections::{ACCEPT_PAUSE, Connections, Limits, SWEEP_EVERY};
+pub use connections::{ACCEPT_PAUSE, Connections, Limits, SWEEP_EVERY, Served};
 pub use dial::dial;
 pub use health::{Health, Metrics, health_routes};
 pub use http::{HeaderMap, Method, StatusCode};
@@ -45,7 +45,7 @@ pub use replicas::Replicas;
 pub use revoked::Revoked;
 pub use roles::{Callers, Party, RoleToken};
 pub use server::{
-    Handler, accept, converse, serve, serve_as, serve_service, serve_tls, serve_tls_service, serve_within,
+    Handler, accept, serve, serve_as, serve_service, serve_tls, serve_tls_service, serve_within,
 };
 pub use tls::{Dialer, Duplex, Identity, PlainText, ServerKey, Stream};
 

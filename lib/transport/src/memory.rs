@@ -155,7 +155,7 @@ impl Claim {
     }
 
     /// Gives all of it back.
-    pub(crate) fn clear(&self) {
+    pub fn clear(&self) {
         if let Some(held) = &mut *self.account.held() {
             let bytes = self.bytes.swap(0, Relaxed);
             held.claimed -= bytes;

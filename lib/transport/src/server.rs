@@ -1,6 +1,6 @@
 //! Accepting connections and answering their requests.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
     BoxError, Router,
@@ -26,7 +26,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Identity, Limits, PeerCertificate, Problem, RequestBody,
     activity::{Activity, Turn, Watched},
-    connections::{ACCEPT_PAUSE, Connections, SWEEP_EVERY},
+    connections::{ACCEPT_PAUSE, Connections, SWEEP_EVERY, Served},
 };
 
 /// The most that a connection buffers in either direction, and so the longest headers.
@@ -146,6 +146,31 @@ fn handler(router: Router) -> impl Handler {
     TowerToHyperService::new(router.with_state::<()>(()))
 }
 
+/// A connection that a task serves.
+struct Task {
+    task: JoinHandle<()>,
+    caller: IpAddr,
+}
+
+impl Served for Task {
+    /// One busy server may rightly have many of them.
+    const LARGE_SHARE_ONE_IN: usize = 2;
+
+    fn has_ended(&self) -> bool {
+        self.task.is_finished()
+    }
+
+    fn caller(&self) -> Option<IpAddr> {
+        Some(self.caller)
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
 /// Has `start` spawn a task for each connection, and ends those that outstay `limits`.
 pub async fn accept(
     listener: TcpListener,
@@ -164,7 +189,7 @@ pub async fn accept(
                 Ok((socket, caller)) => {
                     let activity = connections.new_activity();
                     let task = start(Watched::new(socket, activity.clone()), activity.clone());
-                    connections.admit(activity, task, Some(caller.ip()));
+                    connections.admit(activity, Task { task, caller: caller.ip() });
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 // Out of descriptors or memory.
@@ -178,7 +203,7 @@ pub async fn accept(
 }
 
 /// Answers one connection's requests until it ends. How it ends is the client's business, not an error.
-pub async fn converse(
+async fn converse(
     mut stream: impl AsyncRead + AsyncWrite + Unpin + Send,
     activity: Arc<Activity>,
     peer: Option<PeerCertificate>,

@@ -206,9 +206,10 @@ impl Kernel {
         let event = |id: DescriptionId| {
             let description = &self.descriptions[id];
             let watch = description.watches.iter().find(|watch| watch.poller == poller)?;
-            let readiness = match description.object {
-                Object::Socket(socket) => self.readiness(socket),
+            let readiness = match &description.object {
+                Object::Socket(socket) => self.readiness(*socket),
                 Object::Counter(1..) => libc::EPOLLIN,
+                Object::Poller(changed) if !changed.is_empty() => libc::EPOLLIN,
                 _ => 0,
             };
             let events = readiness as u32 & (watch.events | (libc::EPOLLERR | libc::EPOLLHUP) as u32);

@@ -1,5 +1,7 @@
 //! A server on real sockets, against rustls's and hyper's own clients.
 
+mod http1;
+
 use std::{
     cell::Cell,
     collections::BTreeSet,
@@ -109,8 +111,18 @@ impl Server {
         &self,
         groups: &[&'static dyn SupportedKxGroup],
     ) -> io::Result<TlsStream<TcpStream>> {
+        self.connect_with(ClientConfig::clone(&self.client(groups))).await
+    }
+
+    async fn connect_by_http1(&self) -> TlsStream<TcpStream> {
+        let mut config = ClientConfig::clone(&self.client(&[X25519]));
+        config.alpn_protocols.clear();
+        self.connect_with(config).await.unwrap()
+    }
+
+    async fn connect_with(&self, config: ClientConfig) -> io::Result<TlsStream<TcpStream>> {
         let socket = TcpStream::connect(&self.address).await.unwrap();
-        TlsConnector::from(self.client(groups)).connect("localhost".try_into().unwrap(), socket).await
+        TlsConnector::from(Arc::new(config)).connect("localhost".try_into().unwrap(), socket).await
     }
 
     /// A client that does only as it is told, and lets `window` bytes of each answer through.
@@ -360,11 +372,7 @@ async fn hoard(
 
 /// Sends `request` over HTTP/1.1, and reads nothing. The task ends when the server has hung up.
 async fn hoard_by_http1(server: &Server, request: &[u8]) -> ((), JoinHandle<()>) {
-    let mut config = ClientConfig::clone(&server.client(&[X25519]));
-    config.alpn_protocols.clear();
-    let socket = TcpStream::connect(&server.address).await.unwrap();
-    let connecting = TlsConnector::from(Arc::new(config)).connect("localhost".try_into().unwrap(), socket);
-    let mut stream = connecting.await.unwrap();
+    let mut stream = server.connect_by_http1().await;
     _ = stream.write_all(request).await;
     let probe = async move {
         while stream.write_all(b"\n").await.is_ok() && stream.flush().await.is_ok() {
@@ -511,22 +519,25 @@ async fn bursts_that_are_answered_at_once_count_towards_the_bound_on_memory() {
     assert!(timeout(PATIENCE, one_ends).await.is_ok(), "they hold 4 MiB, and all stay open");
 }
 
-/// A public port never asks for a caller's address, so it cannot tell whose connections are whose.
+/// The phones have waited longest, and are most of the connections.
 #[tokio::test]
-#[should_panic(expected = "the phone was shed")]
-async fn known_issue_jo10_one_address_can_shed_the_connections_of_all_others() {
-    let server = Server::within(Limits { connections: 32, ..CRAMPED }).await;
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
-    let socket = socket.connect(server.address.parse().unwrap()).await.unwrap();
-    let tls = TlsConnector::from(server.client(&[X25519]));
-    let (_phone, connection) =
-        multiplex(tls.connect("localhost".try_into().unwrap(), socket).await.unwrap()).await;
-    let mut flood = Vec::new();
-    while flood.len() < 500 && !connection.is_finished() {
-        flood.push(server.try_connect(&[X25519]).await);
+async fn jo10_a_flood_from_one_address_sheds_no_connection_from_another() {
+    let (server, mut phones) = (Server::within(Limits { connections: 64, ..CRAMPED }).await, Vec::new());
+    for host in 2..42 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        let socket = socket.connect(server.address.parse().unwrap()).await.unwrap();
+        let tls = TlsConnector::from(server.client(&[X25519]));
+        phones.push(multiplex(tls.connect("localhost".try_into().unwrap(), socket).await.unwrap()).await);
     }
-    assert!(timeout(PATIENCE, connection).await.is_err(), "the phone was shed");
+    let mut flood = vec![server.connect_by_http1().await];
+    for _ in 0..500 {
+        flood.extend(server.try_connect(&[X25519]).await);
+    }
+    timeout(PATIENCE, flood[0].read_u8()).await.expect("the cap was not kept").unwrap_err();
+    for (phone, _) in phones {
+        assert_eq!(post(phone, "/", "served").await, "served");
+    }
 }
 
 #[tokio::test]
