@@ -7,6 +7,7 @@
 
 mod config;
 mod disks;
+mod edge;
 mod entries;
 mod gateway;
 mod hardware;
@@ -53,6 +54,9 @@ const TARGETS: &[Target] = &[
     ("inquiries", inquiries::seeds, inquiries::messages),
     ("links", text::link_seeds, text::links),
     ("pem", text::pem_seeds, text::pem),
+    ("tls-hellos", edge::hello_seeds, edge::hellos),
+    ("tls-records", edge::record_seeds, edge::records),
+    ("http1", edge::http1_seeds, edge::http1),
     ("gateway", gateway::seeds, gateway::requests),
     ("uploads", uploads::batch_seeds, uploads::batches),
     ("tokens", tokens::seeds, tokens::tokens),

@@ -2,6 +2,10 @@
 //!
 //! The whole loop is one task of its thread's runtime, which lends it timers, and runs the connections that speak HTTP/2.
 
+#[cfg(fuzzing)]
+#[path = "../../../fuzz/inside/serving.rs"]
+pub mod fuzzing;
+
 use std::{
     convert::Infallible,
     future::poll_fn,
@@ -42,8 +46,7 @@ pub(crate) async fn run(server: Arc<Server<impl Site>>, inbox: Arc<Inbox>) -> io
     let mut poller = mio::Poll::new()?;
     let any_event = watch(poller.registry().as_fd().try_clone_to_owned()?.into())?;
     let (mut events, mut mail) = (Events::with_capacity(EVENTS_PER_TURN), Mail::default());
-    let mut table =
-        Table { server, inbox: inbox.clone(), connections: Slab::new(), hellos: Queue::default() };
+    let mut table = Table::new(server, inbox.clone());
     loop {
         let is_interrupted = match poller.poll(&mut events, Some(Duration::ZERO)) {
             Err(why) if why.kind() == ErrorKind::Interrupted => true,
@@ -66,6 +69,10 @@ pub(crate) async fn run(server: Arc<Server<impl Site>>, inbox: Arc<Inbox>) -> io
 }
 
 impl<S: Site> Table<S> {
+    fn new(server: Arc<Server<S>>, inbox: Arc<Inbox>) -> Self {
+        Self { server, inbox, connections: Slab::new(), hellos: Queue::default() }
+    }
+
     fn turn(&mut self, registry: &Registry, events: &Events, mail: &mut Mail) {
         for event in events {
             if let Some(connection) = self.connections.get_mut(event.token().0) {

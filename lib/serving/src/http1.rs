@@ -86,7 +86,7 @@ impl Conversation {
         Self { stage: Stage::Head(Search::default()), is_first: true }
     }
 
-    /// Goes on as far as it can. Once it is ready, the caller must close the stream, which sends the last of it.
+    /// Goes on as far as it can. Once it is ready, the connection is over.
     pub fn poll(
         &mut self,
         stream: &mut Stream,
@@ -114,7 +114,8 @@ impl Conversation {
                             }
                         }
                         Then::NextRequest => self.stage = Stage::Head(Search::default()),
-                        Then::Close => return Poll::Ready(Ok(())),
+                        // Only to close would discard the answer, if the client has just sent more.
+                        Then::Close => return Poll::Ready(stream.socket().shut_down()),
                         Then::Linger => {
                             stream.socket().shut_down()?;
                             self.stage = Stage::Lingering(Box::pin(sleep(LINGER)));

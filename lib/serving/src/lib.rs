@@ -44,6 +44,8 @@ pub use certificates::{Certificate, Certificates};
 pub use charges::Kept;
 pub use cork::{Cork, Corked};
 pub use drain::{Drain, InHand};
+#[cfg(fuzzing)]
+pub use event_loop::fuzzing;
 pub use lag::expect_burst;
 pub use outcomes::Outcomes;
 pub use pacing::Shed;

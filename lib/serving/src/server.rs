@@ -46,14 +46,7 @@ pub async fn serve(
     limits: Limits,
     threads: Arc<Threads>,
 ) -> Infallible {
-    let server = Arc::new(Server {
-        tls,
-        site: Arc::new(AnyOrigin(site)),
-        threads: threads.clone(),
-        connections: Connections::of(&listener, limits).into(),
-        permits: Permits::new(MAX_STREAMS_IN_ALL),
-        idle_timeout: limits.idle_timeout,
-    });
+    let server = Server::new(&listener, tls, AnyOrigin(site), limits, threads.clone());
     let (mut loops, inboxes) =
         (JoinSet::new(), Vec::from_iter(threads.all().map(|_| Arc::<Inbox>::default())));
     for (thread, inbox) in threads.all().zip(&inboxes) {
@@ -66,6 +59,25 @@ pub async fn serve(
 }
 
 impl<S: Site> Server<S> {
+    pub fn new(
+        listener: &TcpListener,
+        tls: Tls,
+        site: S,
+        limits: Limits,
+        threads: Arc<Threads>,
+    ) -> Arc<Self> {
+        let (connections, permits) =
+            (Connections::of(listener, limits).into(), Permits::new(MAX_STREAMS_IN_ALL));
+        Arc::new(Self {
+            tls,
+            site: site.into(),
+            threads,
+            connections,
+            permits,
+            idle_timeout: limits.idle_timeout,
+        })
+    }
+
     /// Gives a connection that speaks HTTP/2 a task of its own.
     pub fn multiplex(&self, stream: Stream) -> AbortOnDropHandle<()> {
         let (activity, site, permits) = (stream.activity().clone(), self.site.clone(), self.permits.clone());

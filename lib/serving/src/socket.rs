@@ -78,7 +78,7 @@ impl Socket {
         self.has_hung_up
     }
 
-    /// Says that it will be shut down or closed straight after what is written next.
+    /// Says that it will be shut down straight after what is written next.
     pub fn expect_end(&mut self) {
         self.is_ending = true;
     }
