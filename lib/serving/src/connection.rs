@@ -78,7 +78,7 @@ impl Connection {
             }
             (Poll::Pending, None) => Need::Patience,
             (Poll::Pending, Some(stream)) => {
-                stream.socket().register(registry, token).map_or(Need::Closing, |()| Need::Patience)
+                stream.socket().wait(registry, token).map_or(Need::Closing, |()| Need::Patience)
             }
         }
     }

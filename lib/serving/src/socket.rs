@@ -3,12 +3,15 @@
 //! - It is read and written first, and registered only when it must wait. A hello is nearly always there already, and an
 //!   answer nearly always fits.
 //! - A short read shows that nothing is left, so no call is made only to learn that.
+//! - The end of a handshake and the first request are left in the kernel until they are answered. To take two short packets
+//!   would have it acknowledge them at once, in a packet of its own.
 //! - Its last answer leaves in one packet with the end of the connection.
 //! - Once it has left the event loop, it is registered with whichever thread uses it. If it stayed with another, each
 //!   request would wait for a round of both, and the one that serves it could not tell how long.
 
 use std::{
     io::{self, ErrorKind},
+    mem::{MaybeUninit, replace, take},
     os::fd::{AsRawFd, OwnedFd},
     pin::Pin,
     sync::Arc,
@@ -32,6 +35,9 @@ pub(crate) struct Socket {
     /// The client's end is closed. No event will say so again, so a short read proves nothing.
     has_hung_up: bool,
     is_ending: bool,
+    will_peek: bool,
+    /// What has been read, and is still in the kernel.
+    peeked: usize,
 }
 
 enum Watcher {
@@ -45,11 +51,25 @@ impl Socket {
     /// `fd` must be non-blocking.
     pub fn new(fd: Arc<OwnedFd>) -> Self {
         let watcher = Watcher::Loop { registered: None, wanted: Interest::READABLE };
-        Self { fd, watcher, may_read: true, has_hung_up: false, is_ending: false }
+        Self {
+            fd,
+            watcher,
+            may_read: true,
+            has_hung_up: false,
+            is_ending: false,
+            will_peek: false,
+            peeked: 0,
+        }
+    }
+
+    /// Leaves the next bytes that it reads in the kernel, until it reads again, [waits](Self::wait) or is dropped.
+    pub fn peek_next(&mut self) {
+        self.will_peek = true;
     }
 
     /// Has the event loop tell it of whatever it waits for. Closing it ends that.
-    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+    pub fn wait(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        self.discard_peeked()?;
         let Watcher::Loop { registered, wanted } = &mut self.watcher else { return Ok(()) };
         let source = &mut SourceFd(&self.fd.as_raw_fd());
         match registered.replace(*wanted) {
@@ -66,7 +86,7 @@ impl Socket {
 
     /// From now on it wakes the task that polls it.
     pub fn leave_the_loop(&mut self, registry: &Registry) -> io::Result<()> {
-        match std::mem::replace(&mut self.watcher, Watcher::Runtime(None)) {
+        match replace(&mut self.watcher, Watcher::Runtime(None)) {
             Watcher::Loop { registered: Some(_), .. } => {
                 registry.deregister(&mut SourceFd(&self.fd.as_raw_fd()))
             }
@@ -85,6 +105,24 @@ impl Socket {
 
     pub fn shut_down(&self) -> io::Result<()> {
         Ok(shutdown(&self.fd, Shutdown::Write)?)
+    }
+
+    fn discard_peeked(&mut self) -> io::Result<()> {
+        while self.peeked > 0 {
+            let room = &mut [MaybeUninit::uninit(); 4096][..self.peeked.min(4096)];
+            match recv(&self.fd, room, RecvFlags::empty())? {
+                (_, 0) => return Err(ErrorKind::UnexpectedEof.into()),
+                (_, count) => self.peeked -= count,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// To close on unread bytes would reset the connection.
+impl Drop for Socket {
+    fn drop(&mut self) {
+        _ = self.discard_peeked();
     }
 }
 
@@ -106,15 +144,21 @@ fn here<'a>(
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, to: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { fd, watcher, may_read, has_hung_up, .. } = self.get_mut();
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        to: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.discard_peeked()?;
+        let Self { fd, watcher, may_read, has_hung_up, will_peek, peeked, .. } = self.get_mut();
         while !*may_read {
             let Watcher::Runtime(registered) = watcher else { return Poll::Pending };
             let mut readiness = ready!(here(fd, registered)?.poll_read_ready(cx))?;
             (*may_read, *has_hung_up) = (true, readiness.ready().is_read_closed());
             readiness.clear_ready();
         }
-        match recv(&*fd, to.initialize_unfilled(), RecvFlags::empty()) {
+        let flags = if *will_peek { RecvFlags::PEEK } else { RecvFlags::empty() };
+        match recv(&*fd, to.initialize_unfilled(), flags) {
             Err(Errno::AGAIN) => {
                 *may_read = false;
                 if matches!(watcher, Watcher::Runtime(_)) {
@@ -124,6 +168,7 @@ impl AsyncRead for Socket {
             }
             received => {
                 let (count, _) = received?;
+                *peeked = if take(will_peek) { count } else { 0 };
                 *has_hung_up |= count == 0;
                 *may_read = *has_hung_up || count == to.remaining();
                 to.advance(count);

@@ -62,6 +62,7 @@ impl Stream {
 
     /// Seals the answer to the [hello](Session::hello).
     pub fn greet(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
+        self.socket().peek_next();
         self.session.greet(config, &mut self.text, lend(&mut self.unsent))
     }
 
