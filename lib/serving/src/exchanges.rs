@@ -22,33 +22,9 @@ pub(crate) struct Prepared(pub &'static &'static dyn SupportedKxGroup);
 
 /// One for each of `shares`, in order.
 pub(crate) fn answer_all(shares: &[Option<(NamedGroup, &[u8])>]) -> Vec<Answer> {
-    let mut answers = in_lanes(&Vec::from_iter(shares.iter().flatten().copied())).into_iter();
+    let mut answers = key_exchange::answer_all(&Vec::from_iter(shares.iter().flatten().copied())).into_iter();
     let mut answer = |(_, share): (_, &[u8])| Some((share.to_vec(), answers.next()??));
     shares.iter().map(|share| Answer(share.and_then(&mut answer))).collect()
-}
-
-fn in_lanes(shares: &[(NamedGroup, &[u8])]) -> Vec<Option<CompletedKeyExchange>> {
-    use rustls::crypto::aws_lc_rs::kx_group::MLKEM768;
-    let points =
-        Vec::from_iter(shares.iter().map(|(_, share)| share.last_chunk().copied().unwrap_or_default()));
-    let mut secrets = zeroize::Zeroizing::new(vec![[0; 32]; points.len()]);
-    if points.is_empty() || aws_lc_rs::rand::fill(secrets.as_flattened_mut()).is_err() {
-        return Vec::new();
-    }
-    // In the hybrid, both shares and the secret are ML-KEM's followed by X25519's.
-    let answer = |(&(group, share), exchange): (&(_, &[u8]), Option<x25519_batch::Exchange>)| {
-        let (first, second) = match (group, share.split_last_chunk::<32>()?.0) {
-            (NamedGroup::X25519, []) => (None, exchange?),
-            (NamedGroup::X25519MLKEM768, key) => (Some(MLKEM768.start_and_complete(key).ok()?), exchange?),
-            _ => return None,
-        };
-        let (sealed, secret) =
-            first.as_ref().map(|it| (&it.pub_key[..], it.secret.secret_bytes())).unwrap_or_default();
-        let (pub_key, secret) =
-            ([sealed, &second.public].concat(), [secret, &second.shared[..]].concat().into());
-        Some(CompletedKeyExchange { group, pub_key, secret })
-    };
-    shares.iter().zip(x25519_batch::exchange_all(&secrets, &points)).map(answer).collect()
 }
 
 impl Answer {
