@@ -34,6 +34,8 @@ pub(crate) struct Socket {
     may_read: bool,
     /// The client's end is closed. No event will say so again, so a short read proves nothing.
     has_hung_up: bool,
+    /// The last read filled its buffer. Others go before the next, or a quick client could keep its thread for ever.
+    must_yield: bool,
     is_ending: bool,
     will_peek: bool,
     /// What has been read, and is still in the kernel.
@@ -56,6 +58,7 @@ impl Socket {
             watcher,
             may_read: true,
             has_hung_up: false,
+            must_yield: false,
             is_ending: false,
             will_peek: false,
             peeked: 0,
@@ -150,7 +153,11 @@ impl AsyncRead for Socket {
         to: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.discard_peeked()?;
-        let Self { fd, watcher, may_read, has_hung_up, will_peek, peeked, .. } = self.get_mut();
+        let Self { fd, watcher, may_read, has_hung_up, must_yield, will_peek, peeked, .. } = self.get_mut();
+        if take(must_yield) {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         while !*may_read {
             let Watcher::Runtime(registered) = watcher else { return Poll::Pending };
             let mut readiness = ready!(here(fd, registered)?.poll_read_ready(cx))?;
@@ -170,7 +177,8 @@ impl AsyncRead for Socket {
                 let (count, _) = received?;
                 *peeked = if take(will_peek) { count } else { 0 };
                 *has_hung_up |= count == 0;
-                *may_read = *has_hung_up || count == to.remaining();
+                *must_yield = count == to.remaining();
+                *may_read = *has_hung_up || *must_yield;
                 to.advance(count);
                 Poll::Ready(Ok(()))
             }
@@ -230,6 +238,15 @@ mod tests {
         let mut socket = Socket::new(Arc::new(accepted.into()));
         socket.leave_the_loop(mio::Poll::new().unwrap().registry()).unwrap();
         (socket, client)
+    }
+
+    #[tokio::test]
+    async fn a_client_that_always_has_more_lets_others_go_first() {
+        let (mut socket, mut client) = connected();
+        client.write_all(&[1, 2]).unwrap();
+        assert_eq!(socket.read_u8().await.unwrap(), 1);
+        assert!(socket.read_u8().now_or_never().is_none());
+        assert_eq!(socket.read_u8().await.unwrap(), 2);
     }
 
     #[test]
