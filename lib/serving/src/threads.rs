@@ -24,7 +24,7 @@ use crate::pacing::{BEFORE_HANDSHAKE, Pacing};
 /// The usual length of a round. A thread that runs out of work sooner naps for the rest.
 const ROUND: Duration = Duration::from_millis(3);
 /// Connections are spread over enough threads to keep each no busier than this.
-const TARGET_LOAD: f64 = 0.5;
+const TARGET_LOAD: f64 = 0.75;
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
 
 /// One single-threaded runtime for each core. They last as long as the process.

@@ -1,6 +1,6 @@
 //! Starting a relay.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::ensure;
 use axum::{Json, Router, routing::get};
@@ -9,6 +9,9 @@ use serving::{Callers, Certificates, Threads, Tls};
 use transport::{Limits, health_routes, listen, serve, serve_as};
 
 use crate::{Config, fronts::Fronts, mirror::Mirror, phones::Phones};
+
+/// Longer rounds fill the vector lanes and keep the caches warm, but a check-in waits for four of them.
+const ROUND: Duration = Duration::from_millis(5);
 
 /// Serves until SIGTERM or SIGINT, and then drains.
 pub async fn run(config: Config) -> anyhow::Result<()> {
@@ -23,7 +26,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     config.trust.ledger.check()?;
     let certificates = Certificates::watch(&config.certificates)?;
     let tls = Tls::new(&certificates, Callers::Phones)?;
-    let (to_fronts, threads) = (config.tls_to_fronts()?.into(), Arc::new(Threads::start()?));
+    let (to_fronts, threads) = (config.tls_to_fronts()?.into(), Arc::new(Threads::with_rounds_of(ROUND)?));
     let listener = threads.listen(&config.listen).await?;
     let (status_listener, identity) = (listen(&config.listen_status).await?, config.identity());
 
