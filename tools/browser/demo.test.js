@@ -118,6 +118,12 @@ browse("models are compared by rate, with the front's own intervals", async (pag
     [value, low, high].forEach((rate, end) => assert.ok(Math.abs(100 * rate - numbers[end]) <= rounding[at], shown));
   }
   assert.ok(Math.abs(change[0] - (young[0] - old[0])) <= rounding[0] + rounding[1] + rounding[2] && change[1] < change[0] && change[0] < change[2], shown);
+
+  const lead = page.getByRole("region", { name: "The answer" });
+  assert.equal(await page.locator("main .card").first().getAttribute("aria-label"), "The answer");
+  assert.deepEqual(await lead.locator("strong").allInnerTexts(), shown.map((text) => text.match(/[+−]?[\d.]+%/)[0]));
+  const isWide = [a, b].some(({ value, low, high }) => Math.max(high - value, value - low) > 0.026);
+  assert.equal((await lead.locator(".banner").innerText()).includes("its interval is wide"), isWide);
 });
 
 browse("the domains behind the warnings are listed, commonest first", async (page) => {
@@ -126,6 +132,7 @@ browse("the domains behind the warnings are listed, commonest first", async (pag
   await page.goto(link);
   await page.goto(`${origin}/#/results/scam-domains`);
   await see(page, "every other domain");
+  await see(page.getByRole("region", { name: "The answer" }), /^Use with care: .*only a lower bound/);
   await see(page.locator(".breakdown tbody tr").first(), new RegExp(`[a-z]\\.[a-z]+\\s*at least ${grouped(most)} ±`));
 });
 

@@ -112,7 +112,7 @@ pub(crate) fn statement(sql: &str) -> Result<Statement> {
     let options = reader.list(")", Reader::option)?;
     reader.expect(")", "options are separated by commas")?;
     let items = reader.list("FROM", Reader::item)?;
-    reader.expect("FROM", "columns and counts are separated by commas")?;
+    reader.expect("FROM", "check the spelling of FROM; columns and counts are separated by commas")?;
     if reader.sees("(") {
         return Err(SqlError::new(reader.here(), "a subquery is not supported", "select from a table"));
     }

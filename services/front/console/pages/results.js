@@ -1,8 +1,9 @@
 // One job's releases. Every choice is kept in the address, so a view can be shared.
 
-import { get, getFile, keepAsking } from "../api.js";
+import { get, getFile, keepAsking, post } from "../api.js";
 import { aside, complaint, field, h, heading, menu, notice, page, redraw, select } from "../dom.js";
-import { about } from "../job.js";
+import { about, caller, whyNotTheirs } from "../job.js";
+import { answer } from "../results/answer.js";
 import { chart } from "../results/chart.js";
 import { hasClauses, result } from "../results/result.js";
 import { caveats, chip, describe, isRate, markChip, marksOf } from "../results/states.js";
@@ -35,15 +36,24 @@ export async function results({ id, query, signal }) {
   id ||= encodeURIComponent((jobs.find((job) => job.releases_charged > 0 && job.owner !== OWN_JOBS) ?? jobs.find((job) => job.owner !== OWN_JOBS) ?? jobs[0]).name);
   id = encodeURIComponent(decodeURIComponent(id));
   const report = await get(`jobs/${id}`);
+  const who = await caller();
   let [schema, fetched] = [await presentSchema(), new Map()];
   const [body, trouble, standing] = [h("div", { class: "page" }), h("div"), h("div")];
   let [latest, drawn, current] = [null, null, report];
+
+  const retire = h("button", { onclick: () => withdraw().catch((error) => redraw(trouble, complaint(error.message))) }, "Retire");
+  async function withdraw() {
+    if (!confirm(`Retire “${report.job.name}”? Phones stop answering it, and its share of their budget is freed. This cannot be undone.`)) return;
+    await post(`jobs/${id}/retire`, "null");
+    await showWhatIsNew();
+  }
 
   /** Only this ends the dimming, since only here do the controls and the numbers come to agree. */
   function show(view) {
     const isTableOpen = Boolean(body.querySelector("details[open]"));
     redraw(standing, about(current.summary, current.running_cost));
-    redraw(body, controls(view, choose, save), overTime(view, choose), inOneRelease(view, choose));
+    retire.hidden = !canBeRetired(current.summary) || Boolean(whyNotTheirs(who, current.summary.team));
+    redraw(body, answer(view, nameOf(view.metric, view.perInChart)), controls(view, choose, save), overTime(view, choose), inOneRelease(view, choose));
     body.querySelector("details").open = isTableOpen;
     body.ariaBusy = false;
     drawn = view;
@@ -99,11 +109,13 @@ export async function results({ id, query, signal }) {
       h("a", { href: `#/results/${encodeURIComponent(name)}`, "aria-current": name === report.job.name && "true" }, name),
     );
   const others = menu("Other jobs", names.map(link), signal);
-  const title = heading(report.job.name, question(report.job), names.length > 1 && others);
+  const title = heading(report.job.name, question(report.job), h("div", { class: "buttons" }, retire, names.length > 1 && others));
   // A name proves nothing: the operator can log another question under it.
   const asked = h("p", { class: "aside asked" }, `This is job ${report.summary.id}. `, terms(report.job).join(" "));
   return page(title, standing, trouble, body, asked);
 }
+
+const canBeRetired = ({ state, renews, owner }) => owner !== OWN_JOBS && state !== "retired" && (state !== "ended" || renews);
 
 /** A rate's name says what it is `per`. */
 const nameOf = (metric, per) => (metric.rate === undefined ? measureName(metric.measure ?? metric) : `${spaced(metric.count)} ${perThousand(per)}`);
