@@ -38,4 +38,13 @@ Only the whole file has a hash, so a damaged or forged part costs the whole down
 
 **What it gives away.** The offset is a mark. Whoever serves blobs can cut a phone off at a part of its choice, and know it again by up to eight bits. That server is the relay, which sees the address anyway, or a front if there is no relay. Nothing of it reaches a front through a relay.
 
-**Not built.** A job's list of names is fetched within the reading of an offer, which keeps nothing until all of it is checked. So that still begins again.
+**Lists of names** came later. They are fetched within the reading of an offer, which keeps nothing until all of it is checked.
+
+| Option | | |
+|---|---|---|
+| Parts as steps of the phone's own state machine | It would serve browsers too. But its storage replaces whole files, so 28 MiB of lists would be written 112 times over | Not built |
+| **The SDK answers the phone's request for a list from parts on its disk** | The phone is unchanged. A whole list stays until the offer is read, or two lists would each undo the other | Chosen |
+
+The phone reports a list with the wrong hash as forged. So a resumed one that is wrong is first fetched afresh, lest a bad disk accuse an honest server.
+Parts are stored only while 32 MiB more is free than a model needs. Otherwise they could take the room for the phone's own copy, and a phone that used to check in would never do so.
+A browser still begins again: a page has no deadline, and its store also replaces whole files.

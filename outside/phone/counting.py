@@ -74,6 +74,10 @@ def cohorts_of(row, job, question, lists):
         return [key] if isinstance(values[0], str) and (key := domains.key(values[0])) else []
     places = [position(v, d.domain, lists, question["rollup"]) for v, d in zip(values, job.dimensions, strict=True)]
     sizes, found = [jobs.domain_size(dimension.domain) for dimension in job.dimensions], []
+    for at, dimension in enumerate(job.dimensions):
+        last = sizes[at] - 1 - question["rollup"]
+        if places[at] is None and dimension.column in questions.others(job.notes) and last >= 0:
+            places[at] = last
     for kept in range(len(places), -1, -1) if question["rollup"] else [len(places)]:
         if None in places[:kept]:
             found.append(None)

@@ -29,11 +29,15 @@ class WholeDays:
     def due(self, slot: int, own_slot: int) -> list[Dated]:
         return [it for it in self.rows if it.day < min(slot, own_slot) // 24]
 
+    def in_order(self, slot: int, own_slot: int) -> list[tuple[str, int, Row]]:
+        """The rows that count, each with its table and its day."""
+        recent = (it for it in self.due(slot, own_slot) if slot // 24 - it.day <= MOST_DAYS_AGO)
+        return [(it.table, it.day, it.row | {"event_date": slot // 24 - it.day}) for it in recent]
+
     def tables(self, slot: int, own_slot: int) -> dict[tuple[str, str], list[Row]]:
         tables: dict[tuple[str, str], list[Row]] = {}
-        for it in self.due(slot, own_slot):
-            if (days_ago := slot // 24 - it.day) <= MOST_DAYS_AGO:
-                tables.setdefault((it.table, "whole days"), []).append(it.row | {"event_date": days_ago})
+        for table, _, row in self.in_order(slot, own_slot):
+            tables.setdefault((table, "whole days"), []).append(row)
         return tables
 
     def seal(self, slot: int, own_slot: int) -> None:

@@ -6,13 +6,14 @@ the body of a 200, and otherwise None.
 """
 
 import secrets
+from types import SimpleNamespace
 
-from . import checkpoints, counting, merkle, oblivious, questions, recovery, sampling, sealing, tokens
+from . import checkpoints, counting, merkle, oblivious, questions, recovery, sampling, sealing, steps, tokens
 from .jobs import is_opaque
-from .days import WholeDays
+from .days import Row, WholeDays
 from .messages import TRUST, VIEW, entry_id, sha256
 from .meter import PERIOD, Meter, may_answer
-from .offers import Shelf, fetch
+from .offers import Shelf, Verified, fetch
 from .refusal import Refusal, require
 
 CLOCK_SKEW_S = 36 * 3600
@@ -37,6 +38,8 @@ class Phone:
         self.held = []
         self.days = WholeDays()
         self.meter = self.meter_if_sealed = Meter()
+        # By job and release: how far the uploads that have ended got, and how far the latest count did.
+        self.progress, self.advanced = {}, {}
         # A reinstalled app is given the device's vault. `found_day` is another holder's last day, until step 5.
         self.vault, self.name, self.found_day = recovery.Vault(), None, None
 
@@ -54,7 +57,7 @@ class Phone:
 
     def opt_out_and_in(self):
         self.warnings, self.events, self.plans, self.blindings, self.pending = [], [], {}, {}, None
-        self.held, self.days = [], WholeDays()
+        self.held, self.days, self.progress, self.advanced = [], WholeDays(), {}, {}
         self.meter = type(self.meter)(wiped_on=self.last_dated if self.last_day >= 0 else None)
 
     def check_in(self, front, now):
@@ -182,11 +185,32 @@ class Phone:
         tables["check_ins"] = [self.columns | {f"{table}_seen": len(rows) for table, rows in tables.items()}]
         tables |= self.days.tables(verified.slot, self.own_slot(verified))
         answers = [(job, yes and may_answer(job, verified.slot, self.installed)) for job, yes in answers]
-        cells = [
-            counting.cells(job, tables, verified.lists) if yes and (self.names_domains or not is_opaque(job)) else []
-            for job, yes in answers
-        ]
-        return counting.record(verified.jobs, self.afforded(verified, cells))
+        self.advanced, cells = {}, []
+        for job_id, (job, yes) in zip(verified.offer.jobs, answers, strict=True):
+            if yes and (self.names_domains or not is_opaque(job)):
+                tables[steps.TABLE] = self.take_steps(verified, job_id, job, tables["check_ins"][0])
+                cells.append(counting.cells(job, tables, verified.lists))
+            else:
+                cells.append([])
+        sent = self.afforded(verified, list(cells))
+        held_back = {
+            job_id for job_id, *both in zip(verified.offer.jobs, cells, sent, strict=True) if both[0] != both[1]
+        }
+        self.advanced = {key: progress for key, progress in self.advanced.items() if key[0] not in held_back}
+        return counting.record(verified.jobs, sent)
+
+    def take_steps(self, verified: Verified, job_id: bytes, job: SimpleNamespace, check_in: Row) -> list[Row]:
+        question = questions.read(job.question)
+        if not question or not question["steps"]:
+            return []
+        if all(step["from"] == "check_ins" for step in question["steps"]):
+            rows = [("check_ins", verified.slot // 24, check_in)]
+        else:
+            rows = self.days.in_order(verified.slot, self.own_slot(verified))
+        key = job_id, steps.release_of(job, verified.slot)
+        before = self.progress.get(key, steps.Progress())
+        self.advanced[key] = steps.advance(before, question["steps"], rows)
+        return steps.rows_between(before, self.advanced[key], self.columns)
 
     def warnings_to_count(self) -> list[dict[str, str | int]]:
         return [warning for _, warnings, _ in self.held for warning in warnings] + self.warnings
@@ -219,6 +243,7 @@ class Phone:
 
     def end_upload(self, is_carried: bool) -> None:
         self.pending, self.held = None, self.held[-MOST_CARRIES:] if is_carried else []
+        self.progress |= {} if is_carried else self.advanced
 
     def discard_if_closed(self, view):
         if not self.pending:

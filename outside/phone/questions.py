@@ -3,6 +3,11 @@
 import json
 import re
 from functools import lru_cache
+from typing import Any
+
+from . import steps
+
+MEMBERS = {"from", "where", "select", "rollup", "needs", "sample", "whole_days", "steps"}
 
 
 class Unreadable(Exception):
@@ -14,7 +19,7 @@ def read(text):
     """The question, with a function of (row, earlier) for each expression. None if this phone cannot read it."""
     try:
         question = json.loads(text)
-        if not {"from"} <= question.keys() <= {"from", "where", "select", "rollup", "needs", "sample", "whole_days"}:
+        if not {"from"} <= question.keys() <= MEMBERS:
             raise Unreadable
         # This phone has no schema, so it lacks no value.
         if not all(type(low) is type(high) is int for low, high in question.get("needs", {}).values()):
@@ -25,9 +30,27 @@ def read(text):
         if sample is not None and not sample.keys() <= {"narrow", "cut"}:
             raise Unreadable
         forms = {"rollup": rollup, "sample": sample, "whole_days": question.get("whole_days", False)}
-        return {"from": question["from"], "where": where, "select": select} | forms
+        if sequence := [step(each) for each in question.get("steps", [])]:
+            question["from"], forms["whole_days"] = steps.TABLE, False
+        return {"from": question["from"], "where": where, "select": select, "steps": sequence} | forms
     except (Unreadable, ValueError, TypeError, AttributeError):
         return None
+
+
+def step(written: dict[str, Any]) -> dict[str, Any]:
+    if not {"from"} <= written.keys() <= {"from", "where", "new_day"}:
+        raise Unreadable
+    return {"new_day": False} | written | {"where": expression(written.get("where") or {"value": {"integer": 1}})}
+
+
+@lru_cache
+def others(notes: str) -> list[str]:
+    """The dimensions that have a position for the values which they do not list."""
+    try:
+        names = json.loads(notes)["others"]
+    except (ValueError, TypeError, KeyError):
+        return []
+    return names if isinstance(names, list) and all(isinstance(it, str) for it in names) else []
 
 
 @lru_cache

@@ -45,7 +45,7 @@ def test_the_meter_charges_what_the_vectors_say(case):
         assert (outcome, meter.total(meter.sent) - before) == (step["outcome"], step["charge"] or 0)
 
 
-def hostile_job(number, chance, is_sampled=False):
+def hostile_job(number, chance, is_sampled=False, has_steps=False):
     start, lengths = chance.randrange(24 * 40), chance.choice([[24], [24], [6, 24], [24, 168], [168]])
     job = SimpleNamespace(
         name=str(number),
@@ -59,6 +59,11 @@ def hostile_job(number, chance, is_sampled=False):
         budget=SimpleNamespace(epsilon=chance.choice([1.0, 2.5, 4.0, 4.0]), delta=2e-10),
     )
     share, variances = Fraction(1, len(lengths)), [chance.randint(30, 900), chance.randint(60, 2500)]
+    if has_steps:
+        # Eight steps a release, any of which can come in one upload.
+        sequence = [{"from": "scans", "new_day": chance.random() < 0.3} for _ in range(8)]
+        job.question = json.dumps({"from": "(steps)", "steps": sequence, "select": {"n": {"value": {"integer": 0}}}})
+        variances = [it // chance.choice([1, 4]) for it in variances]
     if is_sampled:
         job.question, job.max_cohorts = '{"from":"warnings","sample":{"narrow":["narrow"],"cut":"cut"}}', 1
         job.counters = [SimpleNamespace(name=name, cap=cap) for name, cap in [("narrow", 2), ("wide", 3), ("cut", 1)]]
@@ -92,12 +97,12 @@ class Recorded(Phone):
         pass
 
     def install_again(self, slot):
-        self.meter, self.installed = Meter(), slot
+        self.meter, self.installed, self.progress = Meter(), slot, {}
 
 
-def life(seed, phone_class=Recorded, meter_class=Meter, reinstalls=0, is_sampled=False):
+def life(seed, phone_class=Recorded, meter_class=Meter, reinstalls=0, is_sampled=False, has_steps=False):
     chance, trust = random.Random(seed), postcard.decode(TRUST, bytes.fromhex(TRUST_BYTES))
-    all_jobs = [hostile_job(number, chance, is_sampled) for number in range(chance.randint(1, 7))]
+    all_jobs = [hostile_job(number, chance, is_sampled, has_steps) for number in range(chance.randint(1, 7))]
     for job in all_jobs:
         jobs.check(job, trust)
     log = [ENTRY.write(Chosen("job", job)) for job in all_jobs]
@@ -127,6 +132,8 @@ def life(seed, phone_class=Recorded, meter_class=Meter, reinstalls=0, is_sampled
             phone.opt_out_and_in()
         for _ in range(4 if is_sampled else chance.randrange(5)):
             phone.warn({"n": chance.randrange(8) // 7})
+            if has_steps:
+                phone.record("scans", {}, slot)
         if chance.random() < 0.2:
             phone.crashes = True
             with pytest.raises(SystemExit):
@@ -157,6 +164,14 @@ class TrustsItsNewMeter(Recorded):
 @pytest.mark.parametrize(("phone_class", "holds"), [(Recorded, True), (TrustsItsNewMeter, False)])
 def test_no_job_passes_its_budget_when_the_app_is_installed_again(phone_class, holds, is_sampled):
     lives = (life(seed, phone_class, reinstalls=0.05, is_sampled=is_sampled) for seed in LIVES)
+    verdicts = [judge(each, "phones-keep-their-budgets") for each in lives]
+    assert sum(verdict.cases for verdict in verdicts) > len(LIVES)
+    assert holds == (not any(verdict.violations for verdict in verdicts))
+
+
+@pytest.mark.parametrize(("phone_class", "holds"), [(Recorded, True), (TrustsItsNewMeter, False)])
+def test_no_job_with_steps_passes_its_budget_though_a_reinstall_takes_them_again(phone_class, holds):
+    lives = (life(seed, phone_class, reinstalls=0.05 * (seed % 3 > 0), has_steps=True) for seed in LIVES)
     verdicts = [judge(each, "phones-keep-their-budgets") for each in lives]
     assert sum(verdict.cases for verdict in verdicts) > len(LIVES)
     assert holds == (not any(verdict.violations for verdict in verdicts))

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from pyhpke import KEMKey, KEMKeyPair
 
-from phone import counting, domains, merkle, oblivious, postcard, questions, recovery, sealing, tokens
+from phone import counting, domains, merkle, oblivious, postcard, questions, recovery, sealing, steps, tokens
 from phone.checkpoints import witnessed
 from phone.endorsements import read_endorsers
 from phone.messages import ENTRY, TRUST, VIEW, entry_id
@@ -172,6 +172,7 @@ def test_each_questions_rows_give_its_cells(vector):
 
     job = SimpleNamespace(
         question=json.dumps(vector["question"]),
+        notes=json.dumps(vector.get("notes", {})),
         dimensions=[dimension(**each) for each in vector["dimensions"]],
         counters=[SimpleNamespace(**each) for each in vector["counters"]],
         max_cohorts=vector["max_cohorts"],
@@ -179,6 +180,15 @@ def test_each_questions_rows_give_its_cells(vector):
     expected = [(int(cohort, 16 if len(cohort) == 64 else 10), counts) for cohort, counts in vector["cells"]]
     coins = map(Fraction, vector.get("coins", []))
     assert sorted(counting.cells(job, {"t": vector["rows"]}, {}, lambda: next(coins))) == expected
+
+
+@pytest.mark.parametrize("vector", json.loads((DOCS / "step-vectors.json").read_text()))
+def test_each_uploads_rows_take_its_steps(vector):
+    question, before = questions.read(json.dumps({"from": steps.TABLE, "steps": vector["steps"]})), steps.Progress()
+    for upload in vector["uploads"]:
+        after = steps.advance(before, question["steps"], upload["rows"])
+        assert [row["step"] for row in steps.rows_between(before, after, {})] == upload["taken"]
+        before = after
 
 
 def test_a_question_from_the_future_is_not_read():

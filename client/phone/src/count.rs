@@ -7,26 +7,34 @@ use crate::{
     Cutoff,
     agenda::{Agenda, Answered},
     reading::Verified,
+    sequences::Sequences,
     tables::Tables,
 };
 
 /// The record for all the offer's jobs. Those that the phone does not answer get empty sections. If counting is not done
 /// by the cutoff, every section is empty: the upload must leave on time, and part of a count would be a wrong count.
 /// With the record comes whether it was done in time.
-pub(crate) fn record(
+pub(crate) fn record<'a>(
     verified: &Verified,
-    agenda: &Agenda<'_>,
-    tables: &Tables<'_>,
+    agenda: &'a Agenda<'a>,
+    tables: &Tables<'a>,
+    sequences: &mut Sequences,
     cutoff: &Cutoff<'_>,
 ) -> (Zeroizing<Vec<u8>>, bool) {
     let (mut sections, mut coins) = (Vec::new(), coins());
     for item @ Answered { section, job, question, .. } in &agenda.answered {
+        if question.has_steps() {
+            let rows = sequences.advance(item, verified.slot, tables, cutoff);
+            sections.push((*section, question.cells(job, rows.iter(), &*verified.known, &mut coins)));
+            continue;
+        }
         let in_time = tables.rows(item).take_while(|_| !cutoff.has_passed());
         sections.push((*section, question.cells(job, in_time, &*verified.known, &mut coins)));
     }
     let is_in_time = !cutoff.has_passed();
     if !is_in_time {
         sections.clear();
+        sequences.carry_sealed();
     }
     (verified.offer.layout().pack_sections(sections), is_in_time)
 }

@@ -67,6 +67,7 @@ mod relayed;
 mod request;
 mod rows;
 mod schema;
+mod sequences;
 mod state;
 mod storage;
 mod tables;

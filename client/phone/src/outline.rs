@@ -4,10 +4,10 @@
 //! rows that it leaves to its update, and therefore the state keeps the outlines of the last few schemas.
 
 use protocol::Job;
-use question::{Expr, Question};
+use question::{Expr, Question, Source};
 use serde::{Deserialize, Serialize};
 
-use crate::{Schema, Subject, Values};
+use crate::{Column, Schema, Subject, Values};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Outline {
@@ -37,15 +37,17 @@ impl Outline {
 
     /// Whether it has all that the job reads. `schema` is its own or a later one, which numbers the values alike.
     pub fn can_answer(&self, job: &Job, question: &Question, schema: &Schema) -> bool {
-        let table = &question.from;
-        let mut tests = question.filter.iter().chain(question.select.values()).flat_map(Expr::nodes);
+        let sources = question.sources(job);
         let has_values = |(name, &(low, high)): (&String, &(i64, i64))| {
-            self.ends(table, name).is_some_and(|(least, most)| least <= low && high <= most)
+            self.ends(sources[0].table, name).is_some_and(|(least, most)| least <= low && high <= most)
         };
+        question.needs.iter().all(has_values) && sources.iter().all(|source| self.has(source, schema))
+    }
+
+    fn has(&self, source @ Source { table, exprs, columns }: &Source<'_>, schema: &Schema) -> bool {
         self.columns.iter().any(|(its, ..)| its == table)
-            && question.columns(job).iter().all(|name| self.ends(table, name).is_some())
-            && question.needs.iter().all(has_values)
-            && !tests.any(|test| self.lacks_values(test, schema, table))
+            && columns.iter().all(|name| self.ends(table, name).is_some())
+            && !exprs.iter().flat_map(|it| it.nodes()).any(|test| self.lacks_values(test, schema, source))
     }
 
     fn ends(&self, table: &str, column: &str) -> Option<(i64, i64)> {
@@ -53,10 +55,11 @@ impl Outline {
     }
 
     /// Whether `test` names a value of a column that it lacks, or a range in which it has none.
-    fn lacks_values(&self, test: &Expr, schema: &Schema, table: &str) -> bool {
+    fn lacks_values(&self, test: &Expr, schema: &Schema, Source { table, columns, .. }: &Source<'_>) -> bool {
         let (Expr::In(operand, _) | Expr::Between(operand, ..)) = test else { return false };
         let Expr::Column(name) = &**operand else { return false };
-        let Some(column) = schema.columns(table).find(|column| column.name == *name) else { return false };
+        let is_meant = |column: &&Column| column.name == *name && columns.contains(name.as_str());
+        let Some(column) = schema.columns(table).find(is_meant) else { return false };
         let Some((least, most)) = self.ends(table, name) else { return false };
         match (test, &column.values) {
             // A number that describes the phone, such as the app's version, is truly low on an old app. If that app skipped

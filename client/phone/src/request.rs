@@ -17,6 +17,8 @@ const MAX_ISSUED_BYTES: usize = 1024;
 /// The longest list of names that a phone downloads.
 pub const MAX_LIST_BYTES: usize = 16 << 20;
 
+const BLOBS: &str = "/v1/blobs/";
+
 /// Who a [`Request`] is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Destination {
@@ -64,7 +66,17 @@ impl Request {
     }
 
     pub(crate) fn list(blob: &Hash) -> Self {
-        Self::get(format!("/v1/blobs/{blob}"), MAX_LIST_BYTES)
+        Self::blob(blob, MAX_LIST_BYTES)
+    }
+
+    /// A read of the blob with this `hash`.
+    pub fn blob(hash: &Hash, max_response_bytes: usize) -> Self {
+        Self::get(format!("{BLOBS}{hash}"), max_response_bytes)
+    }
+
+    /// The hash of the blob that it reads, if it reads one. The app may then fetch that in parts, or find it on its disk.
+    pub fn hash_of_blob(&self) -> Option<Hash> {
+        self.path.strip_prefix(BLOBS)?.parse().ok()
     }
 
     pub(crate) fn upload(upload: Bytes) -> Self {

@@ -12,7 +12,7 @@ pub(crate) mod format_2;
 use std::{collections::BTreeMap, iter, mem};
 
 use protocol::{Day, Job, Slot};
-use question::{Question, WARNINGS};
+use question::{CHECK_INS, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -96,7 +96,7 @@ impl Cursor {
     pub fn of(question: &Question, job: &Job, config: &Config) -> Self {
         let columns = question.columns(job);
         let reads_action = Action::COLUMNS.iter().any(|it| columns.contains(it) && config.fills_in(it));
-        match (question.whole_days, reads_action) {
+        match (question.whole_days || question.steps.iter().any(|it| it.from != CHECK_INS), reads_action) {
             (true, true) => Self::SettledDay,
             (true, false) => Self::WholeDay,
             (false, true) if !columns.contains(HOURS_AGO) => Self::Settled,

@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, str::FromStr};
 
-use question::{CHECK_INS, Value, WARNINGS};
+use question::{CHECK_INS, Question, STEP, STEPS, Value, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -163,14 +163,32 @@ impl Schema {
 
     /// The columns of one table.
     pub fn columns<'a>(&'a self, table: &str) -> impl Iterator<Item = &'a Column> + Clone {
-        self.columns.iter().filter(move |column| match &column.of {
-            Subject::Phone => true,
-            Subject::Events(tables) => tables.iter().any(|it| it == table),
-            Subject::CheckIn(_) | Subject::Upload => table == CHECK_INS,
-        })
+        self.columns.iter().filter(move |column| column.is_in(table))
     }
 
-    /// Those of them that the app must give in every row.
+    /// The columns that `question` could read, in its table or in those of its steps.
+    pub fn columns_for<'a>(&'a self, question: &Question) -> impl Iterator<Item = &'a Column> + Clone {
+        let tables = question.steps.iter().map(|it| &it.from).chain([&question.from]);
+        self.columns.iter().filter(move |column| tables.clone().any(|table| column.is_in(table)))
+    }
+
+    /// This schema with the table [`STEPS`] too, for a job that has so many. Its column [`STEP`] hides any of the app's.
+    pub fn with_steps(&self, count: usize) -> Self {
+        let table = Table { name: STEPS.into(), about: "A phone took a step".into(), expect: None };
+        let step = Column {
+            name: STEP.into(),
+            about: "The number of the step".into(),
+            of: Subject::Events(vec![STEPS.into()]),
+            values: Values::Range { from: 1, to: count as i64 },
+            optional: false,
+            expect: Vec::new(),
+            is_built_in: true,
+        };
+        let others = self.columns.iter().filter(|it| it.name != STEP).cloned();
+        Self { tables: [&self.tables[..], &[table]].concat(), columns: others.chain([step]).collect() }
+    }
+
+    /// Those of a table's columns that the app must give in every row.
     pub(crate) fn required_columns<'a>(&'a self, table: &str) -> impl Iterator<Item = &'a Column> {
         self.columns(table).filter(|column| !column.optional && !column.is_built_in)
     }
@@ -347,6 +365,15 @@ fn of_coverage(tables: &[Table], declared: &[Column]) -> Vec<Column> {
 }
 
 impl Column {
+    /// Whether `table` has it.
+    pub fn is_in(&self, table: &str) -> bool {
+        match &self.of {
+            Subject::Phone => true,
+            Subject::Events(tables) => tables.iter().any(|it| it == table),
+            Subject::CheckIn(_) | Subject::Upload => table == CHECK_INS,
+        }
+    }
+
     /// Whether every row that `earlier` allowed is allowed still.
     fn includes(&self, earlier: &Self) -> bool {
         let has_its_tables = match (&self.of, &earlier.of) {

@@ -20,6 +20,7 @@ use crate::{
     parity,
     recovery::Recovery,
     rows::Rows,
+    sequences::Sequences,
     tokens::Tokens,
     upload::Pending,
 };
@@ -80,6 +81,7 @@ pub(crate) struct State {
     pub unsent: Vec<Slot>,
     /// As in the vault, if the state has that SDK's secret too. A vault may keep nothing.
     pub last_old_run: Option<Day>,
+    pub sequences: Sequences,
 }
 
 impl State {
@@ -225,9 +227,11 @@ impl State {
         let held = self.rows.uploads().len().max(1);
         if fate.carries() {
             self.unsent.extend(self.rows.uploads().last().filter(|_| fate == Fate::Unsent));
+            self.sequences.carry_sealed();
             self.rows.carry_sealed(&self.unsent)
         } else {
             self.backlog = self.sealed_backlog;
+            self.sequences.keep_sealed();
             self.rows.erase_sealed()
         }
         self.unsent.retain(|slot| self.rows.uploads().contains(slot));

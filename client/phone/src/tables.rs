@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use protocol::Slot;
-use question::{CHECK_INS, Value};
+use protocol::{Day, Slot};
+use question::{CHECK_INS, MAX_STEPS, Value};
 
 use crate::{
     Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS,
@@ -21,6 +21,10 @@ static ONE: Value = Value::Integer(1);
 pub(crate) struct Tables<'a> {
     /// Each table's rows for each cursor, oldest first.
     rows: BTreeMap<(Cursor, &'a str), Vec<Row<'a>>>,
+    /// The table of each of those rows and its place there, oldest first across all tables.
+    order: Vec<(Cursor, &'a str, usize)>,
+    /// The columns that describe the phone.
+    pub phone: &'a Columns,
     /// The size of the smallest schema of which the state has an outline.
     least_outlined: u32,
 }
@@ -50,7 +54,7 @@ impl<'a> Tables<'a> {
     /// For an upload that is sealed at `moment`.
     pub fn of(state: &'a State, moment @ Moment { now, .. }: Moment, config: &Config) -> Self {
         let ever = Action::EVER.map(|it| config.fills_in(it.0).then_some(it));
-        let mut tables = BTreeMap::<_, Vec<_>>::new();
+        let (mut tables, mut order) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let covered = state.rows.covered(moment);
         for cursor in Cursor::ALL.into_iter().filter(|_| moment.takes_rows) {
             let mut seen = BTreeMap::<_, i64>::new();
@@ -71,11 +75,14 @@ impl<'a> Tables<'a> {
                     .iter()
                     .fold(None, |earlier, it| Some(Box::new(with(it.actions, it.column(), earlier))));
                 *seen.entry(table).or_default() += i64::from(row.times) * i64::from(as_counted.is_none());
-                tables.entry((cursor, table)).or_default().push(with(row.actions, None, as_counted));
+                let rows = tables.entry((cursor, table)).or_default();
+                order.extend(cursor.is_by_day().then_some((cursor, table, rows.len())));
+                rows.push(with(row.actions, None, as_counted));
             }
             if cursor.is_by_day() {
                 continue;
             }
+            order.push((cursor, CHECK_INS, 0));
             let coverage = coverage_columns(&covered, state.rows.least_schema(), config);
             let seen = map_of(
                 seen.into_iter().map(|(table, rows)| (table, Value::Integer(rows.min(MAX_WARNINGS as i64)))),
@@ -83,7 +90,8 @@ impl<'a> Tables<'a> {
             tables
                 .insert((cursor, CHECK_INS), vec![Row::CheckIn { columns: &state.columns, seen, coverage }]);
         }
-        Self { rows: tables, least_outlined: state.outlines.first().map_or(0, |it| it.size) }
+        let least_outlined = state.outlines.first().map_or(0, |it| it.size);
+        Self { rows: tables, order, phone: &state.columns, least_outlined }
     }
 
     /// Without the rows of apps that would have skipped the job. Where no outline says so, only the row itself can.
@@ -95,6 +103,19 @@ impl<'a> Tables<'a> {
         };
         let rows = self.rows.get(&(item.cursor, &item.question.from)).into_iter().flatten();
         rows.filter(move |row| !matches!(row, Row::Event { row, .. } if is_too_old(row)))
+    }
+
+    /// The rows of the tables that the steps of `item` name, oldest first. Each comes with its table, and an event with its day.
+    pub fn in_order(&self, item: &'a Answered<'a>) -> impl Iterator<Item = (&str, Option<Day>, &Row<'a>)> {
+        let is_named =
+            |table: &str| item.question.steps.iter().take(MAX_STEPS).any(|step| step.from == table);
+        let named =
+            self.order.iter().filter(move |(cursor, table, _)| *cursor == item.cursor && is_named(table));
+        named.filter_map(|&(cursor, table, place)| match &self.rows[&(cursor, table)][place] {
+            Row::Event { row, .. } if row.schema < item.least_schema => None,
+            event @ Row::Event { row, .. } => Some((table, row.event.hour.map(Slot::day), event)),
+            check_in => Some((table, None, check_in)),
+        })
     }
 }
 
@@ -108,6 +129,12 @@ fn coverage_columns(covered: &Covered<'_>, earlier_schema: u32, config: &Config)
         .filter(|(name, _)| config.fills_in(name))
         .map(|(name, number)| (name, Value::Integer(number)));
     map_of(columns)
+}
+
+impl question::Row for &Columns {
+    fn get(&self, column: &str) -> Option<&Value> {
+        Columns::get(self, column)
+    }
 }
 
 impl question::Row for &Row<'_> {

@@ -128,7 +128,7 @@ impl<S: Storage> Phone<S> {
         let agenda = Agenda::of(verified, &self.config, &self.state);
         let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));
         let has_job_for_tomorrow = agenda.has_job_for_tomorrow();
-        let (record, meter, moment) = self.config.in_fixed_time(agenda.time, |cutoff| {
+        let (record, meter, sequences, moment) = self.config.in_fixed_time(agenda.time, |cutoff| {
             // Jobs miss the day of installation only if that is truly the phone's first, and a newer job wants its rows.
             let takes_rows = !has_job_for_tomorrow
                 || !agenda.answered.is_empty() && !self.state.rows.has_run_before(now.day());
@@ -138,7 +138,8 @@ impl<S: Storage> Phone<S> {
                 moment.backlog = self.state.rows.covered(moment).backlog_after(moment.backlog);
             }
             let tables = Tables::of(&self.state, moment, &self.config);
-            let (counted, is_in_time) = count::record(verified, &agenda, &tables, cutoff);
+            let mut sequences = self.state.sequences.open_in(slot);
+            let (counted, is_in_time) = count::record(verified, &agenda, &tables, &mut sequences, cutoff);
             // Only once in a row, or rows that are too many to count would keep every later one from counting.
             if !is_in_time && self.state.rows.coverage.has_counted_into(self.state.last_day) {
                 moment = Moment { takes_rows: false, backlog: self.state.backlog, ..moment };
@@ -149,7 +150,8 @@ impl<S: Storage> Phone<S> {
             if let Some(disclosure) = &mut disclosure {
                 disclosure.fill(&metered, is_in_time, verified, &agenda);
             }
-            (metered.record, metered.meter, moment)
+            sequences.hold_back(&metered.held_back);
+            (metered.record, metered.meter, sequences, moment)
         });
         let plaintext = Zeroizing::new([&record, token].concat());
         let sealed = protocol::seal(self.config.digest(), &header, &key.ml_kem, &plaintext, &random());
@@ -176,7 +178,7 @@ impl<S: Storage> Phone<S> {
                 // A later day is from a clock that has been set back.
                 state.old_apps_day = state.old_apps_day.min(Some(now.day()));
                 state.rows.seal(moment, state.old_apps_day);
-                state.sealed_backlog = moment.backlog;
+                (state.sealed_backlog, state.sequences) = (moment.backlog, sequences);
                 (state.meter, state.may_send_domains) = (meter, may_send_domains);
                 state.tokens.retain(|run, _| length.last_day(*run) > slot.day());
             },

@@ -231,6 +231,32 @@ fn jobs_by_whole_days_count_a_full_store_of_yesterdays_warnings_in_the_time_of_n
 }
 
 #[test]
+fn jobs_with_steps_go_through_a_full_store_in_the_time_and_the_size_of_none() {
+    // The last step is never taken, so each job looks at every row.
+    let step = |n| question::Step {
+        from: WARNINGS.into(),
+        filter: Some(Expr::column("n").between(Some(n), None)),
+        new_day: false,
+    };
+    let question = Question { steps: [0, 50, 99, 100].map(step).into(), ..Question::of(question::STEPS) };
+    let question = question.selecting("n", Expr::column(question::STEP)).text();
+    let world = World::new(heavy_jobs().into_iter().map(|job| Job { question: question.clone(), ..job }))
+        .with_tokens();
+    let hour = Some(Slot::at(world.time - 24 * world::HOUR));
+    let day = |micros, glance, warnings: Vec<Warning>| {
+        let events = warnings.into_iter().map(|warning| phone::Event { hour, ..warning.into() }).collect();
+        a_day_with_events(Duration::from_micros(micros), world.clone(), events, Duration::from_millis(glance))
+    };
+    // The first run pays for whatever is set up once in a process.
+    day(1, 0, Vec::new());
+    for (micros, glance, padding) in [(1, 0, 0), (1, 0, 900), (15, 0, 0), (1, 1, 0)] {
+        let (seen, sections) = day(micros, glance, many(padding));
+        assert!(seen == day(micros, glance, Vec::new()).0, "at {micros} µs for each allocation");
+        assert_eq!(sections[0].len(), if glance == 0 { 3 } else { 0 });
+    }
+}
+
+#[test]
 fn a_phone_too_slow_to_count_its_warnings_sends_an_empty_record_at_the_same_time() {
     assert!(hidden(many(0), Duration::from_millis(1)).iter().all(Vec::is_empty));
 }

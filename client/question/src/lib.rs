@@ -22,6 +22,7 @@ mod hints;
 mod notes;
 mod sample;
 mod sentence;
+mod steps;
 mod term;
 mod words;
 
@@ -41,6 +42,7 @@ pub use crate::{
     notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
     sample::Sample,
     sentence::sentence,
+    steps::{MAX_STEPS, Progress, Reached, STEP, STEPS, Step},
     term::{Operation, Term},
 };
 
@@ -78,10 +80,23 @@ pub struct Question {
     /// Whether a row waits until its UTC day has ended. The column `event_date` then says how many days ago that day was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole_days: bool,
+    /// With these, the rows that are counted are those of [`STEPS`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub steps: Vec<Step>,
     /// As [`Notes::others`], in a question that is [for counting](Self::for_counting). Earlier phones would skip a job that had
     /// this in its question.
     #[serde(skip)]
     pub others: Vec<String>,
+}
+
+/// What a job reads of one table that an app records.
+pub struct Source<'a> {
+    /// Its name.
+    pub table: &'a str,
+    /// All that is worked out from its rows.
+    pub exprs: Vec<&'a Expr>,
+    /// The columns that those read, and any that are grouped by.
+    pub columns: BTreeSet<&'a str>,
 }
 
 impl Question {
@@ -95,6 +110,7 @@ impl Question {
             needs: BTreeMap::new(),
             sample: None,
             whole_days: false,
+            steps: Vec::new(),
             others: Vec::new(),
         }
     }
@@ -115,12 +131,39 @@ impl Question {
         serde_json::to_string(self).expect("a question always encodes")
     }
 
-    /// The columns of the table that `job` reads.
+    /// The columns that `job` reads, in any of its [sources](Self::sources).
     pub fn columns<'a>(&'a self, job: &'a Job) -> BTreeSet<&'a str> {
-        let plain = job.dimensions.iter().map(|it| it.column.as_str());
-        let mut columns: BTreeSet<_> = plain.filter(|name| !self.select.contains_key(*name)).collect();
-        columns.extend(self.filter.iter().chain(self.select.values()).flat_map(Expr::columns));
+        let mut columns = BTreeSet::new();
+        columns.extend(self.sources(job).into_iter().flat_map(|it| it.columns));
         columns
+    }
+
+    /// What `job` reads of its own table, and then in each step. A row of [`STEPS`] takes its columns from [`CHECK_INS`].
+    pub fn sources<'a>(&'a self, job: &'a Job) -> Vec<Source<'a>> {
+        let source = |table, exprs: Vec<&'a Expr>| {
+            let mut columns = BTreeSet::new();
+            columns.extend(exprs.iter().flat_map(|it| it.columns()));
+            Source { table, exprs, columns }
+        };
+        let mut own = source(&self.from, self.filter.iter().chain(self.select.values()).collect());
+        let plain = job.dimensions.iter().map(|it| it.column.as_str());
+        own.columns.extend(plain.filter(|name| !self.select.contains_key(*name)));
+        if self.has_steps() {
+            own.table = CHECK_INS;
+            own.columns.remove(STEP);
+        }
+        let steps = self.steps.iter().map(|step| source(&step.from, step.filter.iter().collect()));
+        [own].into_iter().chain(steps).collect()
+    }
+
+    /// Whether it has any [`steps`](Self::steps).
+    pub fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
+    /// The rows that it counts, in plain English, before its filter.
+    pub fn rows_in_words(&self) -> String {
+        if self.has_steps() { Step::in_words(&self.steps) } else { self.from.replace('_', "-") }
     }
 
     /// The number of the dimension of `job` that holds `column` as it is.

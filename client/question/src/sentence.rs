@@ -10,7 +10,7 @@ pub fn sentence(job: &Job) -> String {
         return format!("It asks something that this release cannot read: {}", job.question);
     };
     let meaning = |name: &String| question.select.get(name).map(ToString::to_string);
-    let mut words = format!("It counts {}", question.from.replace('_', "-"));
+    let mut words = format!("It counts {}", question.rows_in_words());
     words.extend(question.filter.iter().map(|test| format!(" where {test}")));
     let columns = job.dimensions.iter().map(|it| meaning(&it.column).unwrap_or_else(|| it.column.clone()));
     words.extend(

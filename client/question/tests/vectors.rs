@@ -1,10 +1,10 @@
-//! `docs/question-vectors.json`, whose cells were worked out by hand. The phone in `outside/` is held to them too.
+//! `docs/question-vectors.json` and `docs/step-vectors.json`, whose answers were worked out by hand. The phone in `outside/` is held to them too.
 
 use std::collections::BTreeMap;
 
 use privacy::{Budget, Fraction};
-use protocol::{Counter, Dimension, Job, Layout, ReleaseKind, Slot, Slots};
-use question::{Question, Value};
+use protocol::{Counter, Day, Dimension, Job, Layout, ReleaseKind, Slot, Slots};
+use question::{Expr, Progress, Question, STEP, Step, Value};
 use serde::Deserialize;
 use serde_json::Value as Json;
 
@@ -12,6 +12,8 @@ use serde_json::Value as Json;
 struct Vector {
     about: String,
     question: Question,
+    #[serde(default)]
+    notes: Json,
     dimensions: Vec<Dimension>,
     counters: Vec<Counter>,
     max_cohorts: u32,
@@ -22,11 +24,46 @@ struct Vector {
     cells: Vec<(String, Vec<u64>)>,
 }
 
+#[derive(Clone)]
 struct Row(BTreeMap<String, Value>);
 
 impl question::Row for Row {
     fn get(&self, column: &str) -> Option<&Value> {
         self.0.get(column)
+    }
+}
+
+fn row(row: &BTreeMap<String, Json>) -> Row {
+    let value = |json: &Json| {
+        json.as_i64().map_or_else(|| Value::Name(json.as_str().unwrap().into()), Value::Integer)
+    };
+    Row(row.iter().map(|(name, json)| (name.clone(), value(json))).collect())
+}
+
+#[test]
+fn each_uploads_rows_take_its_steps() {
+    #[derive(Deserialize)]
+    struct Upload {
+        rows: Vec<(String, u32, BTreeMap<String, Json>)>,
+        taken: Vec<i64>,
+    }
+    #[derive(Deserialize)]
+    struct Vector {
+        about: String,
+        steps: Vec<Step>,
+        uploads: Vec<Upload>,
+    }
+    let vectors: Vec<Vector> = serde_json::from_str(include_str!("../../../docs/step-vectors.json")).unwrap();
+    for Vector { about, steps, uploads } in vectors {
+        let mut progress = Progress::default();
+        for Upload { rows, taken } in uploads {
+            let before = progress;
+            rows.iter()
+                .for_each(|(table, day, columns)| progress.advance(&steps, table, Day(*day), &row(columns)));
+            let reached = progress.since(before, Row(BTreeMap::new()));
+            let numbers = reached.iter().filter_map(|it| Expr::column(STEP).integer(&it, 0));
+            assert_eq!(Vec::from_iter(numbers), taken, "{about}");
+        }
     }
 }
 
@@ -36,11 +73,11 @@ fn each_vectors_rows_give_its_cells() {
     let trust = serde_json::from_value(protocol["trust"]["value"].clone()).unwrap();
     let vectors: Vec<Vector> =
         serde_json::from_str(include_str!("../../../docs/question-vectors.json")).unwrap();
-    for Vector { about, question, dimensions, counters, max_cohorts, rows, coins, cells } in vectors {
+    for Vector { about, question, notes, dimensions, counters, max_cohorts, rows, coins, cells } in vectors {
         let job = Job {
             name: about,
             question: question.text(),
-            notes: String::new(),
+            notes: notes.to_string(),
             dimensions,
             counters,
             max_cohorts,
@@ -49,12 +86,7 @@ fn each_vectors_rows_give_its_cells() {
             budget: Some(Budget { epsilon: 1.0, delta: 1e-9 }),
             releases: vec![ReleaseKind::new(24, Fraction::ONE)],
         };
-        let value = |json: Json| {
-            json.as_i64().map_or_else(|| Value::Name(json.as_str().unwrap().into()), Value::Integer)
-        };
-        let row = |row: &BTreeMap<String, Json>| {
-            Row(row.iter().map(|(name, json)| (name.clone(), value(json.clone()))).collect())
-        };
+        let question = question.for_counting(&job);
         let layout =
             Layout::new(vec![job.clone().calibrated().unwrap().check(&trust).unwrap().into()]).unwrap();
         let mut coins = coins.into_iter().map(|coin| (coin * 2f64.powi(64)) as u64);

@@ -126,9 +126,10 @@ impl Tally {
             let https = https.filter(|_| !session.limit.is_reached());
             let https = https.ok_or(HttpsError::NotSent { why: String::new() })?;
             let send = || session.send(https, Call::of(request));
-            match request.to {
-                Destination::Front => send(),
-                Destination::Issuer => self
+            match (request.to, request.hash_of_blob()) {
+                (Destination::Front, Some(list)) => self.download_list(session, request, &list),
+                (Destination::Front, None) => send(),
+                (Destination::Issuer, _) => self
                     .with_issuer(session, send)
                     .map_err(|why| HttpsError::NotSent { why: why.to_string() })?,
             }
@@ -150,7 +151,13 @@ impl Tally {
                     step = self
                         .step(session, |phone| steps::resume(phone, responses, session.limit.is_reached()))?;
                 }
-                Step::Done(outcome) => return Ok(outcome),
+                Step::Done(outcome) => {
+                    // A fetch of tokens need not have read the offer.
+                    if issuer.is_none() {
+                        self.forget_lists();
+                    }
+                    return Ok(outcome);
+                }
             }
         }
     }

@@ -138,7 +138,7 @@ impl Tally {
 }
 
 impl Tally {
-    fn flush_within(&self, patience: Duration) -> Result<(), TallyError> {
+    pub(crate) fn flush_within(&self, patience: Duration) -> Result<(), TallyError> {
         if self.store.is_forked() {
             return Err(TallyError::InUse);
         }

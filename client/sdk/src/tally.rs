@@ -158,6 +158,7 @@ impl Tally {
         *stored = Some(false);
         // First, since it makes room.
         let wiped = history::wipe(&self.folder);
+        self.forget_lists();
         phone.opt_out()?;
         Ok(wiped?)
     }

@@ -44,6 +44,8 @@ pub enum Caveat {
     CoveragePending,
     /// A sum lacks cohorts that were withheld from the releases.
     WithheldCohorts,
+    /// A sum of several releases of a job with steps, in each of which a phone counts afresh.
+    RepeatedPhones,
     /// A sum lacks releases that are not out.
     MissingReleases {
         /// Why, as in a list of releases.
@@ -133,6 +135,7 @@ impl Caveat {
         let uploads = is_of_events && !job.dimensions.is_empty() && !notes.one_cohort
             || !counts_every_row(job, &question, &notes);
         let is_cut = |(column, counter): (usize, &Counter)| match is_of_events {
+            _ if question.has_steps() => counter.cap < crate::steps::cap(&question, counter, &notes),
             true => {
                 notes.pairs.iter().all(|pair| pair.wide != column)
                     && question.sample.as_ref().is_none_or(|sample| !sample.is_cut(counter))
@@ -205,7 +208,7 @@ impl Caveat {
     pub fn outgrown(job: &Job, schema: &Schema) -> Vec<Self> {
         let Ok(question) = job.question.parse::<Question>() else { return Vec::new() };
         let notes = Notes::of(job);
-        let outgrown = schema.columns(&question.from).filter_map(|column| {
+        let outgrown = schema.columns_for(&question).filter_map(|column| {
             let &(from, to) = notes.ranges.get(&column.name)?;
             let (least, most) = column.values.ends();
             (least < from || to < most).then(|| Self::Outgrown { column: column.name.clone(), from, to })
@@ -250,6 +253,9 @@ impl Caveat {
                 .into(),
             Self::WithheldCohorts => "Withheld cohorts: some rows of this sum lack cohorts that were too small to be \
                                       released. Their counts are lower bounds."
+                .into(),
+            Self::RepeatedPhones => "Repeated phones: a phone counts once in each release of this job, so this sum counts it \
+                                     in each that it was in. For distinct phones over a longer time, make a job with longer releases."
                 .into(),
             Self::MissingReleases { standing, hours } => format!(
                 "Missing releases: this sum lacks {hours} hours whose releases are {}. See `tally release list`.",
@@ -311,7 +317,7 @@ impl Caveat {
 /// A job does not say how old its table, columns and values are, so any that a schema declares may be new. That holds for
 /// those that it only groups by, too: a phone belongs in a cohort whether or not its app can name it.
 fn loses_rows_of_old_apps(job: &Job, question: &Question) -> bool {
-    !TABLES_IN_EVERY_APP.contains(&question.from.as_str())
+    question.sources(job).iter().any(|it| !TABLES_IN_EVERY_APP.contains(&it.table))
         || question.columns(job).iter().any(|column| !IN_EVERY_APP.contains(column))
 }
 
@@ -328,6 +334,7 @@ impl fmt::Display for Caveat {
             Self::CoveragePending => f.write_str("coverage_pending"),
             Self::WithheldCohorts => f.write_str("withheld_cohorts"),
             Self::MissingReleases { standing, .. } => write!(f, "missing_releases:{standing}"),
+            Self::RepeatedPhones => f.write_str("repeated_phones"),
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
             Self::AfterOutage => f.write_str("after_outage"),

@@ -132,7 +132,7 @@ pub fn needs_newer_sdk(job: &Job) -> bool {
         Action::EVER.iter().any(|it| it.0 == *column)
             || counters(0).any(|(_, adds, _)| adds.columns().any(|it| it == *column))
     };
-    let reads_newer = |it: Question| it.columns(job).iter().any(is_newer);
+    let reads_newer = |it: Question| it.has_steps() || it.columns(job).iter().any(is_newer);
     matters_to(job) || job.question.parse().is_ok_and(reads_newer) && !is_measuring(job)
 }
 

@@ -75,7 +75,11 @@ impl Crowd {
 
     /// A new phone and its events.
     pub fn phone(&self, dice: &mut impl Rng) -> PhoneDay<'_> {
-        let phone = self.description(dice);
+        self.day_of(self.description(dice), dice)
+    }
+
+    /// A day of the phone that has these columns.
+    pub fn day_of<'a>(&'a self, phone: DrawnRow<'a>, dice: &mut impl Rng) -> PhoneDay<'a> {
         let (mut tables, mut check_in) = (Vec::new(), phone.clone());
         for Events { name, seen, chances: (any, _), .. } in &self.tables {
             let rows = if dice.random_bool(*any) { self.events(&phone, name, dice) } else { Vec::new() };

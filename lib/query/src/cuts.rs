@@ -42,6 +42,9 @@ pub fn without_bounds(adds: &Expr, row: &impl Row) -> f64 {
 
 /// The same for the same arguments. `None` if the guesses give the job too little to count.
 pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fleet) -> Option<Cut> {
+    if question.has_steps() {
+        return Some(Cut { counter: None, kept: 1.0 });
+    }
     let job = job.clone().check_for(true).ok()?;
     let crowd = Crowd::with_commonest(VALUES.max(phone::MAX_WARNINGS + 1) as u64, schema, fleet);
     let (work_of, mut dice) = (counting_work(&job, question, schema), ChaCha8Rng::seed_from_u64(0));

@@ -3,7 +3,7 @@
 
 use std::{cell::RefCell, collections::BTreeSet};
 
-use question::{Expr, Value};
+use question::{Expr, STEPS, Value};
 use sqlparser::ast::{BinaryOperator as Op, CaseWhen, Expr as Sql, Function, Ident, Spanned, UnaryOperator};
 
 use crate::{
@@ -74,6 +74,10 @@ impl<'a> Table<'a> {
         let find = |table| self.schema.columns(table).find(|it| it.name.eq_ignore_ascii_case(&name.value));
         find(self.name).ok_or_else(|| {
             let hint = match self.schema.table_names().find(|table| find(table).is_some()) {
+                Some(table) if self.name == STEPS => format!(
+                    "a job that counts phones or their steps has only the phone's columns; test it where the rows of \
+                     {table} are chosen, with a job for each value"
+                ),
                 Some(table) => format!("the table {table} has it"),
                 None => suggest(&name.value, self.schema.columns(self.name).map(|it| it.name.as_str())),
             };

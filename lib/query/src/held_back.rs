@@ -54,6 +54,7 @@ impl HeldBack {
             let counts_any_row = |counter: &protocol::Counter| !question.select.contains_key(&counter.name);
             question.from != CHECK_INS
                 && question.sample.is_none()
+                && !question.has_steps()
                 && question.filter.is_none()
                 && job.max_cohorts == 1
                 && (job.counters.is_empty() || job.counters.iter().any(counts_any_row))

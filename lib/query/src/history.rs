@@ -1,7 +1,7 @@
 //! How old an app can be, and still answer a job.
 
 use protocol::Job;
-use question::{Notes, Question};
+use question::{Notes, Question, Source};
 
 use crate::{Column, Schema};
 
@@ -19,12 +19,13 @@ pub fn with_least_schema(job: Job, schema: &Schema, earlier: &[Schema]) -> Job {
 /// Whether an `older` schema has all that `job` reads in this `schema`, with all the values but those of a column that `may_grow`.
 pub fn reads_the_same(job: &Job, [older, schema]: [&Schema; 2], may_grow: Option<&str>) -> bool {
     let Ok(question) = job.question.parse::<Question>() else { return false };
-    let (table, read) = (&question.from, question.columns(job));
-    let mut columns = schema.columns(table).filter(|it| read.contains(it.name.as_str()));
     let is_same = |old: &Column, new: &Column| {
         old.name == new.name && (old.values.size() == new.values.size() || may_grow == Some(&new.name))
     };
-    schema.additions_to(older).is_ok()
-        && older.table_names().any(|it| it == table)
-        && columns.all(|new| older.columns(table).any(|old| is_same(old, new)))
+    let has = |Source { table, columns, .. }: &Source<'_>| {
+        let mut columns = schema.columns(table).filter(|it| columns.contains(it.name.as_str()));
+        older.table_names().any(|it| it == *table)
+            && columns.all(|new| older.columns(table).any(|old| is_same(old, new)))
+    };
+    schema.additions_to(older).is_ok() && question.sources(job).iter().all(has)
 }

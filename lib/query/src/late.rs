@@ -26,7 +26,7 @@ struct Tried<'a> {
 /// Whether phones leave some late actions out of `job`.
 pub(crate) fn misses_actions(job: &Job, question: &Question) -> bool {
     if !reads_actions(job, question) {
-        return false;
+        return crate::steps::read_actions(job, question);
     }
     let filter = question.filter.as_ref().filter(|it| has_actions(it)).unwrap_or(&Expr::ONE);
     let passes = |row: &Tried<'_>| filter.holds(row, 0) == Some(true);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use protocol::{Domain, Job};
-use question::{Expr, Notes, OPENS_ITS_OWN_TESTS, Question, Value};
+use question::{Expr, Notes, OPENS_ITS_OWN_TESTS, Question, STEP, Value};
 use serde::Serialize;
 
 use crate::amounts::is_built_in;
@@ -45,8 +45,8 @@ impl Limit {
         let (notes, Ok(question)) = (Notes::of(job), job.question.parse::<Question>()) else {
             return Vec::new();
         };
-        let nodes =
-            Vec::from_iter(question.filter.iter().chain(question.select.values()).flat_map(Expr::nodes));
+        let exprs = question.sources(job).into_iter().flat_map(|it| it.exprs);
+        let nodes = Vec::from_iter(exprs.flat_map(Expr::nodes));
         let (mut integers, mut names) =
             (BTreeSet::from_iter(notes.ranges.keys().map(String::as_str)), Vec::new());
         let (mut closed, mut tested_for_one, mut paired) =
@@ -93,6 +93,7 @@ impl Limit {
         }));
         integers.extend(grouped.iter().map(|it| it.0));
         integers.retain(|it| !names.contains(it) && (notes.ranges.contains_key(*it) || !is_built_in(it)));
+        integers.retain(|it| !question.has_steps() || *it != STEP);
         let limit = |name: &&str| Self {
             column: (*name).into(),
             range: notes.ranges.get(*name).map(|&(from, to)| Ends { from, to }),

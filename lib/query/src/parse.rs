@@ -22,6 +22,10 @@ const ESCAPES: &str = "abfnrt\\?\"'`";
 const OPENING: &str = "a job begins SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1)";
 const SHAPE: &str = "a job is SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (...) columns, counts FROM table \
                      [WHERE ...] [GROUP BY ...] [HAVING ...] [ORDER BY ...] [LIMIT n]";
+const SEQUENCES: &str =
+    "write DAYS(table), or STEPS(table, table); a test follows its table, as in warnings(score > 7)";
+const JOIN: &str = "to follow a phone from one event to a later one, select COUNTIF(step = 2) / COUNTIF(step = 1) \
+                    FROM STEPS(table(test), table(test)); or make a job for each table";
 /// The words that begin a clause, and so are never an alias unless they are quoted.
 const CLAUSES: [&str; 19] = [
     "FROM",
@@ -51,6 +55,10 @@ pub(crate) struct Statement {
     pub options: Vec<(Ident, Expr)>,
     pub items: Vec<Item>,
     pub table: Ident,
+    /// If `table` is `DAYS` or `STEPS`, what follows it.
+    pub sequence: Option<Sequence>,
+    /// The name of each `COUNT(DISTINCT phone)`, which has become a `COUNT(*)`.
+    pub distinct_phones: Vec<Span>,
     pub table_alias: Option<Ident>,
     pub filter: Option<Expr>,
     pub groups: Vec<Expr>,
@@ -58,6 +66,12 @@ pub(crate) struct Statement {
     pub order: Vec<Ordering>,
     pub limit: Option<u64>,
     pub offset: Option<u64>,
+}
+
+/// Tables, each with any test of its rows.
+pub(crate) enum Sequence {
+    Days(Ident, Option<Box<Expr>>),
+    Steps(Vec<(Ident, Option<Expr>)>),
 }
 
 /// One term of an `ORDER BY`.
@@ -76,6 +90,27 @@ pub(crate) struct Item {
 }
 
 impl Statement {
+    /// One that only chooses rows of `table`.
+    pub fn of_rows(table: Ident, filter: Option<Expr>) -> Self {
+        let (options, items, groups, order, distinct_phones) = Default::default();
+        let (sequence, table_alias, having, limit, offset) = Default::default();
+        Self {
+            options_at: table.span,
+            options,
+            items,
+            table,
+            sequence,
+            distinct_phones,
+            table_alias,
+            filter,
+            groups,
+            having,
+            order,
+            limit,
+            offset,
+        }
+    }
+
     /// The expressions that may have aggregates.
     pub fn results(&self) -> impl Iterator<Item = &Expr> {
         let items = self.items.iter().map(|item| &item.expression);
@@ -99,6 +134,7 @@ struct Reader {
     parser: Parser<'static>,
     /// Just after the last token.
     end: Span,
+    distinct_phones: Vec<Span>,
 }
 
 pub(crate) fn statement(sql: &str) -> Result<Statement> {
@@ -117,6 +153,7 @@ pub(crate) fn statement(sql: &str) -> Result<Statement> {
         return Err(SqlError::new(reader.here(), "a subquery is not supported", "select from a table"));
     }
     let table = reader.table()?;
+    let sequence = reader.sequence(&table)?;
     let table_alias = reader.alias()?;
     let filter = reader.take("WHERE").then(|| reader.expression()).transpose()?;
     let mut groups = Vec::new();
@@ -140,6 +177,8 @@ pub(crate) fn statement(sql: &str) -> Result<Statement> {
         options,
         items,
         table,
+        sequence,
+        distinct_phones: reader.distinct_phones,
         table_alias,
         filter,
         groups,
@@ -202,7 +241,7 @@ pub(crate) fn call(function: &Function) -> Result<&[FunctionArg]> {
     if list.duplicate_treatment.is_some() {
         refuse(
             &format!("{}(DISTINCT ...)", function.name),
-            "every release has the column uploads, which counts phones each day",
+            "only phones can be told apart, by COUNT(DISTINCT phone); put any test in WHERE",
         )
     } else if function.over.is_some() {
         refuse(
@@ -261,8 +300,9 @@ impl Reader {
             return Err(too_long(excess.span));
         }
         let end = tokens.last().map_or(Span::empty(), |last| point(last.span.end));
+        let distinct_phones = take_distinct_phones(&mut tokens);
         let parser = Parser::new(&BigQueryDialect).with_recursion_limit(MAX_NESTING);
-        Ok(Self { parser: parser.with_tokens_with_locations(tokens), end })
+        Ok(Self { parser: parser.with_tokens_with_locations(tokens), end, distinct_phones })
     }
 
     fn option(&mut self) -> Result<(Ident, Expr)> {
@@ -292,6 +332,28 @@ impl Reader {
         let path = self.run(|parser| parser.parse_object_name(true))?;
         let last = path.0.last().and_then(|part| part.as_ident()).cloned();
         last.ok_or_else(|| self.unexpected("a table", SHAPE))
+    }
+
+    /// What follows `name`, if that is `DAYS` or `STEPS`.
+    fn sequence(&mut self, name: &Ident) -> Result<Option<Sequence>> {
+        let is = |word: &str| name.value.eq_ignore_ascii_case(word);
+        if !((is("DAYS") || is("STEPS")) && self.take("(")) {
+            return Ok(None);
+        }
+        let sequence = match is("DAYS") {
+            true => self.step().map(|(table, test)| Sequence::Days(table, test.map(Box::new)))?,
+            false => Sequence::Steps(self.list(")", Self::step)?),
+        };
+        self.expect(")", SEQUENCES).map(|()| Some(sequence))
+    }
+
+    fn step(&mut self) -> Result<(Ident, Option<Expr>)> {
+        let table = self.table()?;
+        if !self.take("(") {
+            return Ok((table, None));
+        }
+        let test = self.expression()?;
+        self.expect(")", SEQUENCES).map(|()| (table, Some(test)))
     }
 
     fn ordering(&mut self) -> Result<Ordering> {
@@ -343,9 +405,7 @@ impl Reader {
         let (name, hint) = match self.parser.peek_token_ref().token.to_string().to_uppercase().as_str() {
             _ if self.at_end() => return Ok(()),
             _ if ended => ("a second statement".into(), "put each job in a file of its own"),
-            "JOIN" | "INNER" | "LEFT" | "RIGHT" | "FULL" | "CROSS" | "," => {
-                ("JOIN".into(), "make a job for each table, and join their releases")
-            }
+            "JOIN" | "INNER" | "LEFT" | "RIGHT" | "FULL" | "CROSS" | "," => ("JOIN".into(), JOIN),
             word @ ("QUALIFY" | "WINDOW") => (word.into(), "use HAVING, or ORDER BY and LIMIT"),
             word @ ("UNION" | "INTERSECT" | "EXCEPT") => (word.into(), "make a job for each SELECT"),
             _ => return Err(self.unexpected("the end of the job", SHAPE)),
@@ -391,6 +451,29 @@ impl Reader {
             }
         })
     }
+}
+
+/// Makes a `COUNT(*)` of each `COUNT(DISTINCT phone)`, and returns the place of each one's name. The phone may follow its table's.
+fn take_distinct_phones(tokens: &mut Vec<TokenWithSpan>) -> Vec<Span> {
+    let mut found = Vec::new();
+    for at in (0..tokens.len()).rev() {
+        let are = |from: usize, words: &[&str]| {
+            let is = |(place, word): (usize, &&str)| match tokens.get(place).map(|it| &it.token) {
+                Some(Token::Word(it)) => it.value.eq_ignore_ascii_case(word),
+                other => other.is_some_and(|it| it.to_string() == *word),
+            };
+            (from..).zip(words).all(is)
+        };
+        if are(at, &["COUNT", "(", "DISTINCT"]) {
+            let phone = if are(at + 4, &["."]) { at + 5 } else { at + 3 };
+            if are(phone, &["phone", ")"]) {
+                found.insert(0, tokens[at].span);
+                tokens[at + 2].token = Token::Mul;
+                tokens.drain(at + 3..=phone);
+            }
+        }
+    }
+    found
 }
 
 /// Refuses the literals that the tokenizer would misread. These `tokens` still have their escapes.

@@ -81,10 +81,24 @@ export function parsed(text) {
   }
 }
 
+/** @param {unknown} name */
+const table = (name) => (name === "check_ins" ? "check-ins" : spaced(String(name)));
+
+/** @param {{from?: unknown, where?: unknown, new_day?: boolean}[]} steps */
+function sequence(steps) {
+  const rows = steps.map((step) => `${table(step?.from)}${step?.where ? ` where ${expression(step.where)}` : ""}`);
+  if (steps.length === 1) return `phones with ${rows[0]}, once in each release`;
+  if (steps.slice(1).every((step, at) => step?.new_day && rows[at + 1] === rows[0])) {
+    return `each phone’s first ${steps.length} days in a release with ${rows[0]}, as steps`;
+  }
+  const numbered = rows.map((row, at) => `(${at + 1}) ${row}${steps[at]?.new_day ? ", on a later day" : ""}`);
+  return `the steps that each phone takes in a release: ${numbered.join(", then ")}`;
+}
+
 /** What the job asks of phones. */
 export function question(job) {
-  const { from, where } = parsed(job.question);
-  const rows = from === "check_ins" ? "check-ins" : spaced(String(from));
+  const { from, where, steps } = parsed(job.question);
+  const rows = Array.isArray(steps) && steps.length > 0 ? sequence(steps) : table(from);
   const column = ({ column, domain }) => spaced(column) + (domain === "opaque" ? " (any registrable domain)" : "");
   const by = job.dimensions.length > 0 ? `, by ${list(job.dimensions.map(column))}` : "";
   const schedule = list(job.releases.map(({ length }) => every(length)));

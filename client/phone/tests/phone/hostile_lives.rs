@@ -7,7 +7,8 @@ use bytes::Bytes;
 use checker::history::{self, Contents, Event};
 use phone::{Config, File, Limits, MemoryStorage, Phone, Refusal, Storage, Verdict};
 use privacy::{Budget, Fraction};
-use protocol::{CheckedJob, Entry, Job, ReleaseKind, Slots, Upload};
+use protocol::{CheckedJob, Entry, Job, ReleaseKind, Slot, Slots, Upload};
+use question::{Expr, MAX_STEPS, Question, STEPS, Step, Value, WARNINGS};
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -56,9 +57,15 @@ fn hostile_job(number: usize, dice: &mut ChaCha8Rng) -> Job {
 }
 
 /// Returns the operator, who holds every upload that left the phone, and his jobs.
-fn live(seed: u64) -> (World, Vec<CheckedJob>) {
+fn live(seed: u64, has_steps: bool) -> (World, Vec<CheckedJob>) {
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
-    let jobs: Vec<_> = (0..dice.random_range(1..8)).map(|number| hostile_job(number, &mut dice)).collect();
+    let mut jobs: Vec<_> =
+        (0..dice.random_range(1..8)).map(|number| hostile_job(number, &mut dice)).collect();
+    for job in jobs.iter_mut().filter(|_| has_steps) {
+        let step = |_| Step { from: WARNINGS.into(), filter: None, new_day: dice.random_bool(0.3) };
+        let question = Question { steps: (0..MAX_STEPS).map(step).collect(), ..Question::of(STEPS) };
+        job.question = question.selecting("n", Expr::Value(Value::Integer(0))).text();
+    }
     let mut world = World::new(jobs.clone());
     let config = Config::shared(world.trust.clone(), world.endorsers.clone(), Limits::default());
     let disk = Flaky(Rc::new(RefCell::new((MemoryStorage::default(), ChaCha8Rng::seed_from_u64(!seed)))));
@@ -79,7 +86,8 @@ fn live(seed: u64) -> (World, Vec<CheckedJob>) {
         }
         // The same few cohorts every day, since repeats in one release are what cost most.
         let warnings = (0..dice.random_range(0..5)).map(|_| warning(dice.random_range(0..8) / 7));
-        phone.record_all(warnings.collect()).ok();
+        let hour = has_steps.then(|| Slot::at(world.time));
+        phone.record_events(warnings.map(|it| phone::Event { hour, ..it.into() }).collect()).ok();
         loop {
             let loses_receipt = dice.random_bool(0.2);
             let meddle = |request: &_, response| {
@@ -185,10 +193,19 @@ fn described(job: &CheckedJob, number: u32) -> history::Job {
 
 #[test]
 fn no_phone_passes_a_budget_under_hostile_jobs_crashes_and_opt_outs() {
+    assert_budgets_are_kept(false);
+}
+
+#[test]
+fn no_phone_passes_a_budget_when_refusals_make_it_take_its_steps_again() {
+    assert_budgets_are_kept(true);
+}
+
+fn assert_budgets_are_kept(has_steps: bool) {
     const CHECKS: [&str; 3] = ["phone-keeps-job-budget", "phone-keeps-its-limit", "one-upload-a-day"];
     let (mut cases, mut broken) = ([0; 3], Vec::new());
     for seed in 0..LIVES {
-        let (world, jobs) = live(seed);
+        let (world, jobs) = live(seed, has_steps);
         let judgement = checker::judge(history(&world, &jobs).into_iter().map(Ok)).unwrap();
         for finding in judgement.promises.iter().flat_map(|promise| &promise.checks) {
             if let Some(place) = CHECKS.iter().position(|check| *check == finding.check) {

@@ -21,6 +21,7 @@ mod limits;
 mod metering;
 mod recovery;
 mod sampling;
+mod steps;
 mod tokens;
 mod vectors;
 mod world;

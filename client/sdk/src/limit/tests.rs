@@ -108,10 +108,20 @@ fn p7_a_requests_own_thread_is_known_to_be_within_the_task() {
     let (_folder, tally, servers) = open(World::new([]));
     let tally = Arc::new(tally);
     let app = Arc::downgrade(&tally);
+    let (caller, (note, notes)) = (thread::current().id(), mpsc::channel());
     *servers.1.lock().unwrap() = Arc::new(move |_| {
         let app = app.upgrade().unwrap();
         app.record_event("links_scanned".into(), HashMap::new());
-        app.flush().is_ok() && app.do_daily_work(None, false, 20, None, None).problem.is_some()
+        // From any other thread, this would have to wait for the task's next write.
+        let is_written_at_once = app.flush_within(Duration::ZERO).is_ok();
+        // A run that waited for the task would look at its limit, and so be cancelled.
+        let cancellation = Arc::new(Cancellation::new());
+        LOOKS_LEFT.set(Some(0));
+        let is_refused =
+            app.do_daily_work(None, false, 20, None, Some(cancellation.clone())).problem.is_some();
+        let has_not_waited = !*lock(&cancellation.is_cancelled);
+        note.send([thread::current().id() != caller, is_written_at_once, is_refused, has_not_waited]).is_ok()
     });
     assert_eq!(code(run(&tally, Some(3600), None)), "saved");
+    assert_eq!(Vec::from_iter(notes.try_iter()), vec![[true; 4]; servers.0.lock().unwrap().requests.len()]);
 }

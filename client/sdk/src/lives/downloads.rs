@@ -1,10 +1,10 @@
-//! Wherever a model's download is cut off. Each run has a day of its own, since a later run of a day may go to a fetch of tokens.
+//! Wherever a download is cut off. Each run has a day of its own, since a later run of a day may go to a fetch of tokens.
 
 use std::fs;
 
 use super::{Mishap::*, *};
 use crate::{
-    download::{PART_BYTES, PARTIAL, partial_name},
+    download::{LIST, PART_BYTES, PARTIAL, partial_name},
     models::SPARE_BYTES,
 };
 
@@ -112,4 +112,64 @@ fn parts_leave_the_phone_its_spare_room_and_a_model_that_fits_only_alone_still_c
     assert!(life.open().folder.free_bytes().unwrap() >= SPARE_BYTES && partial_files(&life).len() == 1);
     life.run_at(at(3, 8));
     assert!(loaded(&life) == Some(file));
+}
+
+/// Offers a job with a list of two and a half parts too, and returns the list.
+fn offer_a_list(life: &Life, number: usize) -> Vec<u8> {
+    let count = 5 * PART_BYTES / 2 / 10;
+    let list = protocol::encode(&Vec::from_iter((0..count).map(|at| format!("{number}{at:08}"))));
+    let world = &mut lock(&life.servers).world;
+    let domain =
+        protocol::Domain::Listed { blob: world.blob(&list), count: count as u64, bytes: list.len() as u64 };
+    let job = crate::world::job_with(&format!("listed-{number}"), |job| job.dimensions[0].domain = domain);
+    let id = world.log(protocol::Entry::Job(job));
+    world.offer.jobs.push(id);
+    list
+}
+
+fn list_files(life: &Life) -> Vec<String> {
+    life.open().folder.names(|name| name.starts_with(LIST)).unwrap()
+}
+
+#[test]
+fn kd25_a_phone_that_gets_one_part_of_an_offers_lists_in_each_run_checks_in() {
+    for mishap in [LostRequest, KilledBefore, StoppedBefore] {
+        let mut life = Life::new().stoppable();
+        (0..2).for_each(|number| drop(offer_a_list(&life, number)));
+        for day in 1..=6 {
+            assert!(life.times_of("/v1/upload").is_empty());
+            let mut parts = 0..;
+            life.set_network(move |path| {
+                (path.starts_with("/v1/blobs") && parts.next() > Some(0)).then_some(mishap)
+            });
+            life.run_at(at(day, 8));
+        }
+        assert_eq!((life.times_of("/v1/upload").len(), life.times_of("/v1/blobs").len()), (1, 6));
+        assert_eq!((life.missing_warnings(), list_files(&life)), (0, Vec::new()));
+    }
+}
+
+#[test]
+fn a_list_that_the_disk_has_spoilt_is_fetched_again_and_a_forged_one_is_reported() {
+    for (is_forged, code) in [(false, "saved"), (true, "not-logged")] {
+        let mut life = Life::new().stoppable();
+        let mut list = offer_a_list(&life, 0);
+        let hash = protocol::Hash::of(&list);
+        list[9] ^= 1;
+        fs::write(life.path("app").join(format!("{LIST}{hash}")), &list[..PART_BYTES]).unwrap();
+        lock(&life.servers).world.blobs.extend(is_forged.then(|| (hash, list.into())));
+        assert_eq!(life.run_at(at(1, 8)).unwrap().check_in.unwrap().code, code);
+        life.open().opt_out().unwrap();
+        assert_eq!(list_files(&life), [""; 0]);
+    }
+}
+
+#[test]
+fn a_list_takes_no_room_that_the_phone_needs_for_its_own_copy() {
+    let mut life = Life::new().stoppable();
+    fs::write(life.path("app.quota"), (30 << 20).to_string()).unwrap();
+    offer_a_list(&life, 0);
+    life.befall("/v1/upload", Some(KilledAfter));
+    life.run_at(at(1, 8));
+    assert_eq!((life.times_of("/v1/upload").len(), list_files(&life)), (1, Vec::new()));
 }

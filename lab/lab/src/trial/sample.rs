@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use phone::{HOURS_AGO, Meter, coverage::EVENT_DATE};
 use protocol::{Slot, Slots};
-use question::{CHECK_INS, Value};
+use question::{CHECK_INS, Progress, Value};
 use rayon::prelude::*;
 
 use super::{
@@ -113,11 +113,11 @@ impl<'a> Placed<'a> {
             if !days(phone).any(|day| self.release.contains(sent_at(day))) {
                 continue;
             }
-            let mut meter = Meter::default();
+            let (mut meter, mut progress) = (Meter::default(), Progress::default());
             for day in days(phone).filter(|day| (self.midnight..self.release.end).contains(&sent_at(day))) {
                 let now = sent_at(day);
                 // A phone has one check-in a day.
-                let superseded = if self.trial.question.from == CHECK_INS { day.len() - 1 } else { 0 };
+                let superseded = if columns.table(&day[0]) == CHECK_INS { day.len() - 1 } else { 0 };
                 let hours_ago = |event: &Event| Value::Integer((now.0 - event.hour.0).into());
                 rows.clear();
                 rows.extend(day[superseded..].iter().map(|event| Row {
@@ -126,6 +126,14 @@ impl<'a> Placed<'a> {
                     hours_ago: hours_ago(event),
                 }));
                 match day.len() == phone.len() {
+                    _ if self.trial.question.has_steps() => {
+                        let (before, steps) = (progress, &self.trial.question.steps);
+                        for row in rows.iter().filter(|_| self.release.contains(now)) {
+                            progress.advance(steps, columns.table(row.event), now.day(), &row);
+                        }
+                        let reached = progress.since(before, &rows[rows.len() - 1]);
+                        part.uploads.add(self.trial, &mut meter, self.in_job(now), &reached);
+                    }
                     true => part.uploads.add_only(self.trial, self.in_job(now), &rows),
                     false => part.uploads.add(self.trial, &mut meter, self.in_job(now), &rows),
                 }

@@ -8,7 +8,7 @@ use std::{thread, time::Instant};
 use phone::{Action, MAX_WARNINGS, Meter};
 use privacy::METER_DAYS;
 use protocol::{Day, Slot, Slots};
-use query::{Crowd, DrawnRow, Fleet, Schema};
+use query::{Crowd, DrawnRow, Fleet, Schema, Walks};
 use question::{CHECK_INS, Row, Value};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
@@ -41,7 +41,8 @@ pub struct Effort {
 
 struct Simulation<'a> {
     job: &'a TrialJob,
-    crowd: Crowd,
+    crowd: &'a Crowd,
+    walks: Walks<'a>,
     release: Slots,
     /// Of phones that have rows in the job's table on any one day.
     share: f64,
@@ -62,11 +63,12 @@ pub fn upload(job: &TrialJob, schema: &Schema, fleet: &Fleet, effort: Effort) ->
     // Listing a million domains takes time, so a column's rare values are drawn only if the job reads one as wide.
     let read = job.question.columns(&job.job);
     let sizes =
-        schema.columns(&job.question.from).filter(|it| read.contains(&*it.name)).map(|it| it.values.size());
+        schema.columns_for(&job.question).filter(|it| read.contains(&*it.name)).map(|it| it.values.size());
     let values = sizes.fold(MAX_WARNINGS as u64 + 1, u64::max).min(MAX_VALUES);
     let (share, _) = fleet.rows_of(schema, &job.question.from);
-    let (crowd, evers) = (Crowd::with_commonest(values, schema, fleet), evers(job, schema));
-    let simulation = &Simulation { job, crowd, release, share, evers };
+    let (crowd, evers) = (&Crowd::with_commonest(values, schema, fleet), evers(job, schema));
+    let walks = Walks::new(crowd, &job.question, schema, fleet);
+    let simulation = &Simulation { job, crowd, walks, release, share, evers };
 
     let threads = effort.threads as u64;
     let parts: Vec<_> = thread::scope(|scope| {
@@ -94,6 +96,13 @@ pub fn notes(job: &TrialJob, schema: &Schema, report: &Report) -> Vec<String> {
         notes.push(format!(
             "The schema guesses at one action for each warning. Of the simulated users, {guesses}."
         ));
+    }
+    if job.question.steps.len() > 1 {
+        notes.push(
+            "A simulated phone's events of one day come in any order, and its tables have nothing to do with each other. So this \
+             shows the noise, and not how many phones would take a later step."
+                .into(),
+        );
     }
     let is_zero = |at: usize| report.rows.iter().all(|row| row.numbers[at].truth.is_none_or(|it| it == 0.0));
     let columns = report.columns.iter().enumerate();
@@ -124,7 +133,8 @@ impl Simulation<'_> {
         let record_bytes = self.job.layout.bytes();
         let most_bytes = MAX_RECORDS_BYTES / effort.threads / record_bytes.max(words) * record_bytes;
         for done in 1..=phones {
-            let had_rows = self.live(&mut dice, &mut uploads);
+            let live = if self.job.question.has_steps() { Self::walk } else { Self::live };
+            let had_rows = live(self, &mut dice, &mut uploads);
             // Most phones have no rows, and take less time than a look at the clock.
             let should_look = had_rows || done.is_multiple_of(1 << 16);
             let is_full =
@@ -139,9 +149,8 @@ impl Simulation<'_> {
     /// One phone, from the job's first day to the end of the release. Returns whether it had rows for the release.
     fn live(&self, dice: &mut SmallRng, uploads: &mut Uploads) -> bool {
         let Self { job, crowd, release, share, .. } = self;
-        // Each phone has a lasting chance of its own, whose mean is `share`. For rare events, a tenth of the phones then
-        // have a third of them. An even fleet would flatter the meter.
-        let chance = 1.0 - dice.random::<f64>().powf(share / (1.0 - share));
+        // An even fleet would flatter the meter.
+        let chance = Fleet::lasting_chance(*share, dice);
         let upload_with_rows = |day, dice: &mut SmallRng| {
             dice.random_bool(chance).then(|| Day(day).slots().start.plus(dice.random_range(0..24)))
         };
@@ -171,6 +180,15 @@ impl Simulation<'_> {
             }
         }
         true
+    }
+
+    /// The same for a job with steps. Every phone can afford that every day, so earlier releases do not matter.
+    fn walk(&self, dice: &mut SmallRng, uploads: &mut Uploads) -> bool {
+        let mut meter = Meter::default();
+        let rows = self.walks.walk(self.release.len() / 24, dice, |day, rows| {
+            uploads.add(self.job, &mut meter, self.release.start.plus(24 * day), rows);
+        });
+        rows > 0
     }
 
     fn act<'a>(&self, row: &'a DrawnRow<'a>, dice: &mut SmallRng) -> Acted<'a> {

@@ -314,7 +314,9 @@ pub fn instalment(job: &Job) -> Option<String> {
 
 /// In a wave, even if the plan expects none of that. A job on check-ins cannot be, and a sampled one measures its loss.
 pub fn can_be_held_back(job: &Job) -> bool {
-    !job.question.parse().is_ok_and(|it: Question| it.from == CHECK_INS || it.sample.is_some())
+    !job.question
+        .parse()
+        .is_ok_and(|it: Question| it.from == CHECK_INS || it.sample.is_some() || it.has_steps())
 }
 
 pub fn held_back(query::HeldBack { share, margin, measured_in, is_large }: query::HeldBack) -> String {

@@ -84,6 +84,7 @@ fn rank(caveat: &Caveat, size: Option<f64>) -> f64 {
         Caveat::MayBeMiscompiled
         | Caveat::Outgrown { .. }
         | Caveat::PartialUploads
+        | Caveat::RepeatedPhones
         | Caveat::InflatedUploads => WRONG,
         Caveat::Bounded
         | Caveat::MayHoldBack

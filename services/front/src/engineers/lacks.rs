@@ -53,6 +53,8 @@ impl Lack {
             Caveat::CoveragePending | Caveat::AfterOutage => None,
             // Its numbers may be wrong either way.
             Caveat::MayBeMiscompiled | Caveat::LateActions | Caveat::InflatedUploads => None,
+            // It is whole, as a number of phones in releases.
+            Caveat::RepeatedPhones => None,
             // These say what would follow if the schema had grown or phones were at their limit. Healthy jobs have them too.
             Caveat::SharedLimit | Caveat::OlderApps | Caveat::MayBeOutgrown => None,
         }

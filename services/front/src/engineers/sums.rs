@@ -76,6 +76,9 @@ pub fn sum(
     if report.every_row().any(|row| row.lacks.contains(&Lack::Cohorts)) {
         report.caveats.push(Caveat::WithheldCohorts);
     }
+    if releases.len() > 1 && job.question.parse().is_ok_and(|it: question::Question| it.has_steps()) {
+        report.caveats.push(Caveat::RepeatedPhones);
+    }
     // `HAVING` and `LIMIT` are about a job's own cohorts: not about sums of several, nor about another job's.
     let clauses = |Notes { having, order, limit, offset, .. }| (having, order, limit, offset);
     let (notes, (having, limit, offset)) = (Notes::of(job), Default::default());

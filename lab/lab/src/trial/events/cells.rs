@@ -85,6 +85,11 @@ impl<'a> Cells<'a> {
         self.places = order.map(|event| self.places[event as usize]).collect();
     }
 
+    /// For an event of a table that does not have the column.
+    pub fn push_null(&mut self) {
+        self.places.push(self.values.insert_full(None).0 as u32);
+    }
+
     pub fn push(&mut self, cell: &[u8]) -> Result<()> {
         let (place, is_not_domain) = match self.remembered.get(cell) {
             Some(known) => *known,

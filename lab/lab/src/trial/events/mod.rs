@@ -15,7 +15,7 @@ mod numbers;
 mod rows;
 mod times;
 
-use std::{path::Path, sync::mpsc::sync_channel, thread};
+use std::{collections::BTreeSet, path::Path, sync::mpsc::sync_channel, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use encoding_rs::Encoding;
@@ -67,7 +67,7 @@ pub struct Options {
     encoding: Option<&'static Encoding>,
 }
 
-/// The events of the job's table, in their order.
+/// The events of the job's tables, in their order.
 pub struct Events<'a> {
     pub list: Vec<Event>,
     pub columns: Columns<'a>,
@@ -84,13 +84,18 @@ pub struct Event {
 }
 
 /// What the events hold in the columns that the job reads.
-pub struct Columns<'a>(Vec<(String, Cells<'a>)>);
+pub struct Columns<'a> {
+    cells: Vec<(String, Cells<'a>)>,
+    /// The tables that it reads. Only a job with steps can have several.
+    tables: Vec<String>,
+    /// If there are several, the place of each event's among them.
+    table_of: Vec<u8>,
+}
 
 struct Reading<'a, 'b> {
     events: Events<'a>,
     options: &'b Options,
-    from: &'b str,
-    /// The columns of that table, and those of them that the job reads.
+    /// The columns of the job's tables, and those of them that the job reads.
     table: Vec<&'a Column>,
     reads: Vec<&'a Column>,
     /// That of the first file, which all must share.
@@ -108,12 +113,14 @@ impl<'a> Events<'a> {
         schema: &'a Schema,
         bar: &ProgressBar,
     ) -> Result<Self> {
-        let (from, read) = (&job.question.from, job.question.columns(&job.job));
-        let table: Vec<_> = schema.columns(from).collect();
+        let (question, read) = (&job.question, job.question.columns(&job.job));
+        let table: Vec<_> = schema.columns_for(question).collect();
+        let mut tables = BTreeSet::from_iter(question.steps.iter().map(|it| it.from.clone()));
+        tables.extend((!question.has_steps()).then(|| question.from.clone()));
+        let columns = Columns { cells: Vec::new(), tables: Vec::from_iter(tables), table_of: Vec::new() };
         let reading = Reading {
-            events: Self { list: Vec::new(), columns: Columns(Vec::new()), account: Account::default() },
+            events: Self { list: Vec::new(), columns, account: Account::default() },
             options,
-            from,
             reads: table.iter().copied().filter(|column| read.contains(&*column.name)).collect(),
             table,
             layout: None,
@@ -127,7 +134,11 @@ impl<'a> Events<'a> {
 impl Columns<'_> {
     /// `None` if the file does not have that column, and `Some(None)` for NULL.
     pub fn get(&self, event: &Event, column: &str) -> Option<Option<&Value>> {
-        self.0.iter().find(|(name, _)| name == column).map(|(_, cells)| cells.get(event.number))
+        self.cells.iter().find(|(name, _)| name == column).map(|(_, cells)| cells.get(event.number))
+    }
+
+    pub fn table(&self, event: &Event) -> &str {
+        &self.tables[self.table_of.get(event.number as usize).map_or(0, |place| usize::from(*place))]
     }
 }
 
@@ -152,21 +163,29 @@ impl<'a> Reading<'a, '_> {
         ensure!(
             !list.is_empty(),
             "it has no rows of the table {}{}",
-            self.from,
+            columns.tables.join(" or "),
             others.first().map_or("", |it| it)
         );
         let hour = self.times.finish()?;
         list.iter_mut().for_each(|event| event.hour = hour(event.hour));
         list.par_sort_unstable();
         // Counting would otherwise wait for memory at each cell. Here many cells are fetched at once.
-        columns.0.iter_mut().for_each(|(_, cells)| cells.reorder(list.par_iter().map(|event| event.number)));
+        columns
+            .cells
+            .iter_mut()
+            .for_each(|(_, cells)| cells.reorder(list.par_iter().map(|event| event.number)));
+        columns.table_of = list
+            .par_iter()
+            .filter_map(|event| columns.table_of.get(event.number as usize).copied())
+            .collect();
         list.par_iter_mut().enumerate().for_each(|(at, event)| event.number = at as u32);
         (account.files, account.links, account.rows) = (shards.len(), links, list.len() as u64);
         (account.names_phones, account.time_column) = (layout.phone.is_some(), layout.time);
         account.from_action =
             layout.columns.into_iter().filter_map(|(name, action)| action.map(|_| name)).collect();
-        account.not_domains = columns.0.iter().map(|(_, cells)| cells.not_domains).sum();
-        account.long_domains = columns.0.iter().flat_map(|(_, cells)| cells.long_domains.clone()).collect();
+        account.not_domains = columns.cells.iter().map(|(_, cells)| cells.not_domains).sum();
+        account.long_domains =
+            columns.cells.iter().flat_map(|(_, cells)| cells.long_domains.clone()).collect();
         Ok(Events { list, columns, account })
     }
 
@@ -188,7 +207,7 @@ impl<'a> Reading<'a, '_> {
         let delimiter = table.delimiter();
         let decimal_mark = self.options.decimal_mark.filter(|mark| delimiter.is_some() || *mark == '.');
         let notation = Notation { decimal_mark, delimiter };
-        self.events.columns.0.iter_mut().for_each(|(_, cells)| cells.expect(notation));
+        self.events.columns.cells.iter_mut().for_each(|(_, cells)| cells.expect(notation));
 
         let phone = has[0].then(|| places[0]);
         let (sender, batches) = sync_channel(4);
@@ -215,11 +234,17 @@ impl<'a> Reading<'a, '_> {
             ensure!(*first == layout, "it does not have the same columns as the files before it");
             return Ok(());
         }
+        let tables = &self.events.columns.tables;
+        ensure!(
+            tables.len() == 1 || layout.table.is_some(),
+            "the job reads {}, so the file needs a column named table that says which each row is in",
+            tables.join(" and ")
+        );
         for (name, action) in &layout.columns {
             let source = action.map_or(&**name, |_| Action::COLUMN);
             let column =
                 self.table.iter().find(|it| it.name == source).context("the schema lacks a column")?;
-            self.events.columns.0.push((name.clone(), Cells::new(column, *action)));
+            self.events.columns.cells.push((name.clone(), Cells::new(column, *action)));
         }
         self.layout = Some(layout);
         Ok(())
@@ -245,12 +270,18 @@ impl<'a> Reading<'a, '_> {
         let alone: Vec<_> = (0..batch.numbers.len()).into_par_iter().with_min_len(512).map(alone).collect();
         for (row, (number, (phone, hour))) in batch.numbers.iter().zip(alone).enumerate() {
             let mut add = || {
-                if !tables.map_or(Ok(true), |tables| self.is_of_the_table(&tables[row]))? {
+                let Some(table) = tables.map_or(Ok(Some(0)), |tables| self.table_named(&tables[row]))? else {
                     return anyhow::Ok(());
-                }
-                let Events { list, columns: Columns(read), .. } = &mut self.events;
-                for ((_, cells), column) in read.iter_mut().zip(columns.clone()) {
-                    cells.push(&column[row])?;
+                };
+                let Events { list, columns: read, .. } = &mut self.events;
+                let has_several = read.tables.len() > 1;
+                read.table_of.extend(has_several.then_some(table as u8));
+                for ((_, cells), column) in read.cells.iter_mut().zip(columns.clone()) {
+                    if has_several && !cells.column.is_in(&read.tables[table]) {
+                        cells.push_null();
+                    } else {
+                        cells.push(&column[row])?;
+                    }
                 }
                 let place = || format!("in row {number} of {}", shard.path.display());
                 let hour = match (hour, times) {
@@ -269,15 +300,16 @@ impl<'a> Reading<'a, '_> {
         Ok(())
     }
 
-    /// Counts the row if it is not.
-    fn is_of_the_table(&mut self, cell: &[u8]) -> Result<bool> {
-        if cell == self.from.as_bytes() {
-            return Ok(true);
+    /// Its place among the job's tables. The row is counted if it has none.
+    fn table_named(&mut self, cell: &[u8]) -> Result<Option<usize>> {
+        let place = |name: &[u8]| self.events.columns.tables.iter().position(|it| it.as_bytes() == name);
+        if let Some(place) = place(cell) {
+            return Ok(Some(place));
         }
         let name = plain_name(cells::text(cell, "table")?);
         ensure!(!name.is_empty(), "table is empty; say which each row is in, or leave the column out");
-        if name == self.from {
-            return Ok(true);
+        if let Some(place) = place(name.as_bytes()) {
+            return Ok(Some(place));
         }
         let others = &mut self.events.account.rows_of_other_tables;
         *others.entry(name).or_default() += 1;
@@ -285,7 +317,7 @@ impl<'a> Reading<'a, '_> {
             others.len() <= MAX_OTHER_TABLES,
             "the column table names over {MAX_OTHER_TABLES} other tables"
         );
-        Ok(false)
+        Ok(None)
     }
 }
 

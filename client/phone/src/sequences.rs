@@ -1,0 +1,91 @@
+//! How far the phone has got through each job's [steps](question::Step). None of it has `Debug` output.
+//!
+//! It moves with the rows: an upload that certainly did not count gives its steps back, and one that may have counted keeps them.
+//! So a phone is in no release twice. Privacy does not rest on that, since the meter prices whatever is sent.
+
+use protocol::{Hash, Slot};
+use question::{Progress, Reached};
+use serde::{Deserialize, Serialize};
+
+use crate::{Columns, Cutoff, agenda::Answered, tables::Tables};
+
+/// It bounds their share of the state file, at 21 bytes each. A further job is told nothing until a release ends.
+const MAX_SEQUENCES: usize = 256;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Sequences(Vec<Sequence>);
+
+/// One job's, in a release in which the phone has taken a step.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Sequence {
+    job: ShortId,
+    /// When the release ends. It is kept until then, even if the job leaves the offer: it may come back.
+    ends: Slot,
+    /// In the uploads that have ended.
+    counted: Progress,
+    /// The same, if the pending upload counts.
+    sealed: Progress,
+}
+
+/// An operator who made two ids begin alike would only spoil his own answers.
+type ShortId = [u8; 8];
+
+impl Sequences {
+    /// Those that go on into `slot`, so that the phone keeps no trace of an earlier release.
+    pub fn open_in(&self, slot: Slot) -> Self {
+        Self(self.0.iter().copied().filter(|it| slot < it.ends).collect())
+    }
+
+    /// Takes the steps of `item` for an upload in `slot`, and returns the job's rows.
+    pub fn advance<'a>(
+        &mut self,
+        item: &'a Answered<'a>,
+        slot: Slot,
+        tables: &Tables<'a>,
+        cutoff: &Cutoff<'_>,
+    ) -> Vec<Reached<&'a Columns>> {
+        let job = short(&item.job.id());
+        let place = self.0.iter().position(|it| it.job == job);
+        let counted = place.map_or_else(Progress::default, |place| self.0[place].counted);
+        let mut sealed = counted;
+        for (table, day, row) in tables.in_order(item).take_while(|_| !cutoff.has_passed()) {
+            sealed.advance(&item.question.steps, table, day.unwrap_or(slot.day()), &row);
+        }
+        match place {
+            Some(place) => self.0[place].sealed = sealed,
+            None if sealed == counted || self.0.len() >= MAX_SEQUENCES => return Vec::new(),
+            None => self.0.push(Sequence { job, ends: end_of_release(item, slot), counted, sealed }),
+        }
+        sealed.since(counted, tables.phone)
+    }
+
+    /// The pending upload tells these `jobs` nothing after all, so later rows may take their steps.
+    pub fn hold_back(&mut self, jobs: &[Hash]) {
+        self.give_back(|id| jobs.iter().any(|job| short(job) == *id));
+    }
+
+    /// The pending upload has not counted, or counts nothing.
+    pub fn carry_sealed(&mut self) {
+        self.give_back(|_| true);
+    }
+
+    /// The pending upload has counted, or may have.
+    pub fn keep_sealed(&mut self) {
+        self.0.iter_mut().for_each(|it| it.counted = it.sealed);
+    }
+
+    fn give_back(&mut self, is_meant: impl Fn(&ShortId) -> bool) {
+        self.0.iter_mut().filter(|it| is_meant(&it.job)).for_each(|it| it.sealed = it.counted);
+        self.0.retain(|it| it.sealed != Progress::default());
+    }
+}
+
+fn short(job: &Hash) -> ShortId {
+    *job.0.first_chunk().expect("a hash has eight bytes")
+}
+
+/// That of the job's first kind. The compiler gives a job with steps no other.
+fn end_of_release(Answered { job, .. }: &Answered<'_>, slot: Slot) -> Slot {
+    let length = job.releases[0].length;
+    slot.plus(length - (slot.0 - job.slots.start.0) % length)
+}
