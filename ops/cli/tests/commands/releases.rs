@@ -49,7 +49,12 @@ impl Phones {
     }
 
     /// `phone` checks in. Returns its upload.
-    pub async fn upload(&self, mut phone: Phone<MemoryStorage>, now: u64) -> Bytes {
+    pub async fn upload(
+        &self,
+        mut phone: impl std::borrow::BorrowMut<Phone<MemoryStorage>>,
+        now: u64,
+    ) -> Bytes {
+        let phone = phone.borrow_mut();
         let (deadline, mut upload, mut step) = (Instant::now() + PATIENCE, None, phone.check_in(now));
         loop {
             step = match step {
