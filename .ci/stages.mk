@@ -37,8 +37,10 @@ endif
 build:
 	cargo build --locked --workspace --all-targets --jobs $(build_jobs)
 
+# Handsets have an older Rust than servers, and share crates with them.
 sdk:
 	$(ASIDE) tools/build-sdk
+	$(ASIDE) tools/phones/cargo aarch64-linux-android check --profile phone --package sdk
 
 web:
 	$(ASIDE) tools/phones/web target/phones/web

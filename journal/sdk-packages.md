@@ -4,7 +4,7 @@
 
 | Need | What served | What did not |
 |---|---|---|
-| Rust for other systems | conda-forge's 1.93.1, and 1.94.0 for Android on x86-64. So what phones share with servers must not use newer Rust | For armv7 and Apple's simulator it had only 1.85, or builds for Windows. So those libraries are missing |
+| Rust for other systems | conda-forge's 1.93.1, and 1.94.0 for Android on x86-64. So what phones share with servers must not use newer Rust | For armv7 and Apple's simulator it had only 1.85, or builds for Windows. Those libraries were missing until we saw that a target's standard library is the same on every host, and took the Windows packages' |
 | Android's C library, to link | Libraries that hold only the names in `imports.txt`. The link fails on any other name | |
 | An unwinder, so that a panic is an exception | LLVM's, from the sources that Zig ships | |
 | Android's API, to compile | Debian 11's copy of Android 6's | Our own stand-ins would compile anything, and a wrong signature would fail only on a phone |
