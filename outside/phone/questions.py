@@ -2,12 +2,14 @@
 
 import json
 import re
+from collections.abc import Sequence
 from functools import lru_cache
 from typing import Any
 
 from . import steps
+from .domains import NUMBERS_BESIDE
 
-MEMBERS = {"from", "where", "select", "rollup", "needs", "sample", "whole_days", "steps"}
+MEMBERS = {"from", "where", "select", "rollup", "needs", "sample", "whole_days", "beside", "steps"}
 
 
 class Unreadable(Exception):
@@ -27,14 +29,27 @@ def read(text):
         select = {name: expression(each) for name, each in question.get("select", {}).items()}
         where = expression(question.get("where") or {"value": {"integer": 1}})
         sample, rollup = question.get("sample"), question.get("rollup", False)
-        if sample is not None and not sample.keys() <= {"narrow", "cut"}:
+        if sample is not None and not sample.keys() <= {"narrow", "cut", "mean", "unit"}:
+            raise Unreadable
+        if not all(type(unit) is int and 0 < unit < 2**64 for unit in (sample or {}).get("unit", {}).values()):
             raise Unreadable
         forms = {"rollup": rollup, "sample": sample, "whole_days": question.get("whole_days", False)}
         if sequence := [step(each) for each in question.get("steps", [])]:
             question["from"], forms["whole_days"] = steps.TABLE, False
-        return {"from": question["from"], "where": where, "select": select, "steps": sequence} | forms
-    except (Unreadable, ValueError, TypeError, AttributeError):
+        beside = [(each["column"], listed(each["domain"])) for each in question.get("beside", [])]
+        return {"from": question["from"], "where": where, "select": select, "beside": beside, "steps": sequence} | forms
+    except (Unreadable, ValueError, TypeError, AttributeError, KeyError):
         return None
+
+
+def listed(domain: dict[str, Any]) -> Sequence[str] | range:
+    """The values of a dimension beside a domain."""
+    match list(domain.items()):
+        case [("names", list(names))]:
+            return names
+        case [("range", {"first": int(first), "count": int(count)})] if count <= NUMBERS_BESIDE:
+            return range(first, first + count)
+    raise Unreadable
 
 
 def step(written: dict[str, Any]) -> dict[str, Any]:

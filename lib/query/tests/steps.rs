@@ -99,6 +99,16 @@ fn what_a_step_reads_has_the_marks_that_it_has_in_any_job() {
 }
 
 #[test]
+fn a_roll_that_earlier_sdks_skip_says_who_answered() {
+    for rest in [TURNED_OFF, "region, COUNT(DISTINCT phone) FROM check_ins GROUP BY region"] {
+        let measuring = query::rolls::lacking(&job(rest), protocol::Day(0), &schema(), &[]);
+        let editions = measuring.iter().filter_map(query::rolls::demands).map(|it| it.edition);
+        assert_eq!(Vec::from_iter(editions), [3], "{rest}");
+        assert_eq!(with(&format!("{WEEKLY}, per = 'phone'"), rest), Ok(job(rest)));
+    }
+}
+
+#[test]
 fn what_steps_cannot_answer_is_refused_with_a_form_that_works() {
     let nine = format!("COUNT(*) FROM STEPS({})", ["scans"; 9].join(", "));
     for (options, rest, words) in [

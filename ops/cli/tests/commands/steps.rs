@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::{
     admission::START,
-    lacks::{create, first, read, settle, start},
+    lacks::{answered, create, first, log, read, settle, start},
     releases::Phones,
     running::{to_front, wait_until_offered},
     site::Site,
@@ -60,11 +60,18 @@ async fn a_phone_is_once_in_each_release_and_a_sum_says_so() {
     let stage = start().await;
     let options = "days = 4, releases = '2d'";
     create(&stage, "actives", options, "COUNT(DISTINCT phone) FROM links_scanned").await;
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, {options}) {SCANNED_LATER}");
+    let schema = Schema::EXAMPLE.parse().unwrap();
+    for roll in
+        query::rolls::lacking(&query::compile("a", &sql, &schema, START).unwrap(), START.day(), &schema, &[])
+    {
+        log(&stage, roll).await;
+    }
     let last = create(&stage, "later", options, SCANNED_LATER).await;
     let (deployment, (https, front)) = (stage.site.deployment(), to_front(&stage.site));
     let config =
         Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::for_tests());
-    let phones = Phones { config: config.with_schema(Schema::EXAMPLE.parse().unwrap()), https, front };
+    let phones = Phones { config: config.with_schema(schema), https, front };
     let mut fleet = [(); 11].map(|()| Phone::open(phones.config.clone(), MemoryStorage::default()).unwrap());
     for day in 0..4 {
         let now = START.plus(24 * day + 12);
@@ -87,7 +94,7 @@ async fn a_phone_is_once_in_each_release_and_a_sum_says_so() {
     let [earlier, later, sum] = ["get actives 1", "get actives 2", "sum actives"].map(|it| read(&stage, it));
     assert_eq!([&earlier, &later, &sum].map(|it| first(it).0), [11, 7, 18]);
     assert_eq!([&earlier, &sum].map(|it| it.caveats.contains(&Caveat::RepeatedPhones)), [false, true]);
-    assert!(!earlier.caveats.contains(&Caveat::Bounded), "{earlier:?}");
+    assert_eq!(answered(&earlier), (11, [1.0; 2], false));
     let steps = read(&stage, "get later 1");
     assert_eq!(Vec::from_iter(steps.rows[0].estimates[1..].iter().map(|it| it.value)), [11, 7]);
 }
