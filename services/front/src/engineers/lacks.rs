@@ -53,6 +53,8 @@ impl Lack {
             Caveat::CoveragePending | Caveat::AfterOutage => None,
             // Its numbers may be wrong either way.
             Caveat::MayBeMiscompiled | Caveat::LateActions | Caveat::InflatedUploads => None,
+            // It is whole, as a number of phones in releases.
+            Caveat::RepeatedPhones => None,
             // These say what would follow if the schema had grown or phones were at their limit. Healthy jobs have them too.
             Caveat::SharedLimit | Caveat::OlderApps | Caveat::MayBeOutgrown => None,
         }
@@ -146,10 +148,9 @@ impl ReleaseReport {
         // Nothing else would show that the absent may all be of this region.
         row.partial |= exposure.has_region && row.phone_days.is_none() && share.is_some_and(is_partial);
         // A share that is no better than the fleet's keeps the fleet's mark, however wide its own margin.
-        row.partial |= row
-            .answered
-            .zip(self.answered)
-            .is_some_and(|(own, fleet)| is_partial(fleet) && own.high <= fleet.high && own.low < fleet.low);
+        row.partial |= row.answered.zip(self.answered).is_some_and(|(own, fleet)| {
+            is_partial(fleet) && (own.value < fleet.low || own.high <= fleet.high && own.low < fleet.low)
+        });
         let is_low = row.lacks.iter().any(|it| *it != Lack::Events);
         row.estimates.iter_mut().for_each(|count| count.at_least |= is_low);
     }

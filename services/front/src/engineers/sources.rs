@@ -53,7 +53,7 @@ impl Sources {
     pub fn of_coverage(catalog: &Catalog, slots: Slots) -> Self {
         let slots = Slots { end: Slot(slots.end.0.next_multiple_of(24)), ..slots };
         let near = Slots { start: Slot(slots.start.0.saturating_sub(FRESH_HOURS)), ..slots };
-        let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(near));
+        let jobs = catalog.jobs_during(near);
         let mut found = Self::default();
         for job in jobs.filter(|it| coverage::is_measured_by(it)) {
             found.add(catalog, job, near, |it| it.slots.end <= slots.end);
@@ -67,12 +67,12 @@ impl Sources {
     pub fn of_rolls(catalog: &Catalog, slots: Slots, asked: Asked) -> Self {
         let demands = asked.demands;
         Self::of_best(catalog, slots, asked, |job| {
-            let by_schema = !demands.domains
+            let by_schema = !demands.go_beyond_schema()
                 && respondents::tells_apart(job, (demands.schema > 0).then_some(demands.schema));
             let is_roll =
                 Demands::of_roll(job).is_some_and(|it| it.include(demands)) && rolls::has_total(job);
             let fit = (
-                asked.is_met_by(job) && demands.newer_sdk,
+                asked.is_met_by(job) && demands.edition > 1,
                 by_schema,
                 coverage::is_by_region(job) == asked.is_by_region,
             );
@@ -105,7 +105,7 @@ impl Sources {
             let is_as_old = uploads > 0 && asked.since(slots).is_some_and(|it| job.slots.start <= it);
             Some((Reverse((is_as_old, uploads, fit, job.releases[0].length, job.slots.start)), found))
         };
-        let jobs = catalog.jobs().values().map(|it| &it.job).filter(|it| it.slots.overlaps(slots));
+        let jobs = catalog.jobs_during(slots);
         jobs.filter_map(of).min_by_key(|it| it.0).map(|it| it.1).unwrap_or_default()
     }
 
