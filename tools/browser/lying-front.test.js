@@ -92,7 +92,7 @@ test("only the listed requests are passed on, and a file only if it has its hash
   for (const path of ["/api/", "/api/metrics", `/api/jobs/${hash}/releases/1/2/raw`, "/console/other.js", "/v1/view/0"]) {
     assert.equal(await status(path, "GET"), 404, path);
   }
-  for (const path of ["/api/sign-in/token", "/api/files", `/api/jobs/${hash}/retire`]) {
+  for (const path of ["/api/sign-in/token", "/api/files", "/api/models", `/api/jobs/${hash}/other`]) {
     assert.equal(await status(path, "POST"), 404, path);
   }
   assert.equal(await status("/api/jobs/..%2F..%2Fmetrics/held-back/1", "GET"), 400);
