@@ -6,9 +6,10 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import Any
 
+from . import steps
 from .domains import NUMBERS_BESIDE
 
-MEMBERS = {"edition", "from", "where", "select", "rollup", "needs", "sample", "whole_days", "beside"}
+MEMBERS = {"edition", "from", "where", "select", "rollup", "needs", "sample", "whole_days", "beside", "steps"}
 
 
 class Unreadable(Exception):
@@ -33,8 +34,10 @@ def read(text):
         if not all(type(unit) is int and 0 < unit < 2**64 for unit in (sample or {}).get("unit", {}).values()):
             raise Unreadable
         forms = {"rollup": rollup, "sample": sample, "whole_days": question.get("whole_days", False)}
+        if sequence := [step(each) for each in question.get("steps", [])]:
+            question["from"], forms["whole_days"] = steps.TABLE, False
         beside = [(each["column"], listed(each["domain"])) for each in question.get("beside", [])]
-        return {"from": question["from"], "where": where, "select": select, "beside": beside} | forms
+        return {"from": question["from"], "where": where, "select": select, "beside": beside, "steps": sequence} | forms
     except (Unreadable, ValueError, TypeError, AttributeError, KeyError):
         return None
 
@@ -47,6 +50,22 @@ def listed(domain: dict[str, Any]) -> Sequence[str] | range:
         case [("range", {"first": int(first), "count": int(count)})] if count <= NUMBERS_BESIDE:
             return range(first, first + count)
     raise Unreadable
+
+
+def step(written: dict[str, Any]) -> dict[str, Any]:
+    if not {"from"} <= written.keys() <= {"from", "where", "new_day"}:
+        raise Unreadable
+    return {"new_day": False} | written | {"where": expression(written.get("where") or {"value": {"integer": 1}})}
+
+
+@lru_cache
+def others(notes: str) -> list[str]:
+    """The dimensions that have a position for the values which they do not list."""
+    try:
+        names = json.loads(notes)["others"]
+    except (ValueError, TypeError, KeyError):
+        return []
+    return names if isinstance(names, list) and all(isinstance(it, str) for it in names) else []
 
 
 @lru_cache

@@ -23,6 +23,7 @@ mod hints;
 mod notes;
 mod sample;
 mod sentence;
+mod steps;
 mod term;
 mod watch;
 mod words;
@@ -44,6 +45,7 @@ pub use crate::{
     notes::{Classes, Formula, LeadsInto, MAX_ORDER, Measure, Notes, Order, Pair},
     sample::Sample,
     sentence::sentence,
+    steps::{MAX_STEPS, Progress, Reached, STEP, STEPS, Step},
     term::{Operation, Term},
     watch::{MAX_WATCHES, Watch, When},
 };
@@ -91,6 +93,9 @@ pub struct Question {
     /// Whether a row waits until its UTC day has ended. The column `event_date` then says how many days ago that day was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole_days: bool,
+    /// With these, the rows that are counted are those of [`STEPS`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub steps: Vec<Step>,
     /// In a job that groups by a domain, the small dimensions that it also groups by.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub beside: Vec<Dimension>,
@@ -98,6 +103,16 @@ pub struct Question {
     /// this in its question.
     #[serde(skip)]
     pub others: Vec<String>,
+}
+
+/// What a job reads of one table that an app records.
+pub struct Source<'a> {
+    /// Its name.
+    pub table: &'a str,
+    /// All that is worked out from its rows.
+    pub exprs: Vec<&'a Expr>,
+    /// The columns that those read, and any that are grouped by.
+    pub columns: BTreeSet<&'a str>,
 }
 
 impl Question {
@@ -112,6 +127,7 @@ impl Question {
             needs: BTreeMap::new(),
             sample: None,
             whole_days: false,
+            steps: Vec::new(),
             beside: Vec::new(),
             others: Vec::new(),
         }
@@ -137,7 +153,7 @@ impl Question {
     pub fn edition(&self) -> u32 {
         match () {
             () if self.least_edition.is_some() => 3,
-            () if self.has_means() || self.has_units() || !self.beside.is_empty() => 3,
+            () if self.has_means() || self.has_units() || !self.beside.is_empty() || self.has_steps() => 3,
             () if self.sample.is_some() || self.whole_days => 2,
             () => 1,
         }
@@ -163,12 +179,39 @@ impl Question {
         self.sample.as_ref().map_or(1, |it| it.unit_of(counter))
     }
 
-    /// The columns of the table that `job` reads.
+    /// The columns that `job` reads, in any of its [sources](Self::sources).
     pub fn columns<'a>(&'a self, job: &'a Job) -> BTreeSet<&'a str> {
-        let plain = self.dimensions(job).map(|it| it.column.as_str());
-        let mut columns: BTreeSet<_> = plain.filter(|name| !self.select.contains_key(*name)).collect();
-        columns.extend(self.filter.iter().chain(self.select.values()).flat_map(Expr::columns));
+        let mut columns = BTreeSet::new();
+        columns.extend(self.sources(job).into_iter().flat_map(|it| it.columns));
         columns
+    }
+
+    /// What `job` reads of its own table, and then in each step. A row of [`STEPS`] takes its columns from [`CHECK_INS`].
+    pub fn sources<'a>(&'a self, job: &'a Job) -> Vec<Source<'a>> {
+        let source = |table, exprs: Vec<&'a Expr>| {
+            let mut columns = BTreeSet::new();
+            columns.extend(exprs.iter().flat_map(|it| it.columns()));
+            Source { table, exprs, columns }
+        };
+        let mut own = source(&self.from, self.filter.iter().chain(self.select.values()).collect());
+        let plain = self.dimensions(job).map(|it| it.column.as_str());
+        own.columns.extend(plain.filter(|name| !self.select.contains_key(*name)));
+        if self.has_steps() {
+            own.table = CHECK_INS;
+            own.columns.remove(STEP);
+        }
+        let steps = self.steps.iter().map(|step| source(&step.from, step.filter.iter().collect()));
+        [own].into_iter().chain(steps).collect()
+    }
+
+    /// Whether it has any [`steps`](Self::steps).
+    pub fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
+    /// The rows that it counts, in plain English, before its filter.
+    pub fn rows_in_words(&self) -> String {
+        if self.has_steps() { Step::in_words(&self.steps) } else { self.from.replace('_', "-") }
     }
 
     /// The place among the [dimensions](Self::dimensions) of the one that holds `column` as it is.

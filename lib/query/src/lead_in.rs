@@ -64,7 +64,7 @@ pub fn hourly(job: &Job, slots: Slots) -> Option<Job> {
 
 /// Whether an hour's uploads answer `question`.
 pub(crate) fn suits(question: &Question) -> bool {
-    !question.whole_days
+    !question.whole_days && !question.has_steps()
 }
 
 /// Has `job`, which is not yet calibrated, follow a lead-in in these `hours`, and leave it one day's part of the budget.

@@ -22,6 +22,7 @@ mod limits;
 mod metering;
 mod recovery;
 mod sampling;
+mod steps;
 mod tokens;
 mod vectors;
 mod world;

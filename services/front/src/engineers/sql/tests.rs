@@ -99,6 +99,7 @@ fn a_job_with_no_use_or_no_room_for_a_lead_in_has_its_whole_budget() {
     };
     assert_eq!(alone("weekly", "epsilon = 0.5, releases = '1w'", PHONES), Some(0.5));
     assert_eq!(alone("by-day", "epsilon = 0.5", by_day), Some(0.5));
+    assert_eq!(alone("distinct", "epsilon = 0.5", "COUNT(DISTINCT phone) FROM warnings"), Some(0.5));
     assert_eq!(alone("given", "epsilon = 0.5, start = 'next hour'", PHONES), Some(0.5));
     let mut today =
         query::compile("today", &sql("epsilon = 0.7, days = 1", PHONES), &schema(), Slot::at(MIDNIGHT))
