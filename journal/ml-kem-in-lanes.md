@@ -27,7 +27,7 @@ It holds no lasting key, each secret is used once, and X25519 stands behind it. 
 | Check | Result |
 |---|---|
 | Wycheproof's vectors, and the 10,000 accumulated ones that Go publishes | Equal |
-| Against RustCrypto: every batch size up to 65, each coefficient out of range, extreme keys, and the fuzz target `ml-kem` | Equal |
+| Against RustCrypto: every batch size up to 65, each coefficient out of range, extreme keys, and 41,000 inputs of the fuzz target `ml-kem` | Equal |
 | Reducing, rounding, and multiplying by each constant, for all 65,536 inputs | Right |
 | Valgrind, with the messages marked as secret, in `make oblivious`. It cannot run AVX-512 | No branch or address depends on them |
 | Welch's t between fixed and random messages, from 100,000 timings each | At most 2.7, where 4.5 would show a leak. A planted 100 ns gave 11.8 |

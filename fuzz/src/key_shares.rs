@@ -3,9 +3,10 @@
 use key_exchange::ml_kem::{KEY_BYTES, Key, Lanes};
 use ml_kem::ml_kem_768::EncapsulationKey;
 
-/// Keys, each followed by its message.
+/// Keys, each followed by its message. An input has room for three, so its length says how many more lanes repeat them.
 pub fn encapsulations(input: &[u8]) -> bool {
     let pairs = input.as_chunks::<{ KEY_BYTES + 32 }>().0.iter();
+    let pairs = pairs.cycle().take(3 + input.len() % 37);
     let (keys, messages): (Vec<&Key>, Vec<[u8; 32]>) =
         pairs.map(|it| (it.first_chunk().unwrap(), *it.last_chunk().unwrap())).unzip();
     let theirs = |(key, message): (&&Key, &[u8; 32])| {
@@ -23,5 +24,5 @@ pub fn encapsulations(input: &[u8]) -> bool {
 /// Bytes whose halves are both below 12 make coefficients that are below q.
 pub fn seeds() -> Vec<Vec<u8>> {
     let seed = |keys: usize| (0..keys * (KEY_BYTES + 32)).map(|at| (at * at / 7) as u8 & 0xbb).collect();
-    [1, 3, 5, 17, 33].map(seed).into()
+    [1, 2, 3].map(seed).into()
 }

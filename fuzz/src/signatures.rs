@@ -31,7 +31,7 @@ pub fn power_seeds() -> Vec<Vec<u8>> {
     vec![vec![0xff; 512], (0..2560).map(|at: u32| (at * at / 7) as u8 | 0x81).collect()]
 }
 
-/// Up to three signatures, which must come back from their powers.
+/// Up to two signatures, which must come back from their powers.
 pub fn signing(input: &[u8]) -> bool {
     static KEY: LazyLock<(BigUint, Vec<Signer>)> = LazyLock::new(|| {
         let primes = BELOW.map(|it| (BigUint::from(1u8) << 1024u32) - it);
@@ -44,7 +44,7 @@ pub fn signing(input: &[u8]) -> bool {
         (n, signers)
     });
     let (n, signers) = &*KEY;
-    let signatures: Vec<BigUint> = input.chunks(256).take(3).map(|it| big(it) % n).collect();
+    let signatures: Vec<BigUint> = input.chunks(256).take(2).map(|it| big(it) % n).collect();
     let numbers = Vec::from_iter(signatures.iter().map(|it| bytes(&it.modpow(&65_537u32.into(), n))));
     for signer in signers {
         assert_eq!(

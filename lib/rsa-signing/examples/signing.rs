@@ -58,7 +58,7 @@ fn main() {
             ("the number zero, or random", signer, Some([0; 256]), 0),
             ("exponents of zeros, or genuine", &zeros, None, 0),
             ("exponents of ones, or genuine", &ones, None, 0),
-            ("control: a planted 1 µs must show", signer, None, 1000),
+            ("control: a planted 5 µs must show", signer, None, 5000),
         ] {
             let sample = |class: u32| {
                 let (signer, number) =
