@@ -26,13 +26,14 @@ mod revoked;
 mod roles;
 mod server;
 mod tls;
+mod warm;
 
 pub use activity::{Activity, Turn, Watched};
 pub use bearer::{BearerToken, NotABearerToken, shown_bearer};
 pub use body::{RequestBody, read_body};
 pub use bytes::Bytes;
 pub use client::{CallError, Client, Response, time_on_a_narrow_line};
-pub use connections::{ACCEPT_PAUSE, Connections, Limits, SWEEP_EVERY};
+pub use connections::{ACCEPT_PAUSE, Connections, Limits, SWEEP_EVERY, Served};
 pub use dial::dial;
 pub use health::{Health, Metrics, health_routes};
 pub use http::{HeaderMap, Method, StatusCode};
@@ -45,9 +46,10 @@ pub use replicas::Replicas;
 pub use revoked::Revoked;
 pub use roles::{Callers, Party, RoleToken};
 pub use server::{
-    Handler, accept, converse, serve, serve_as, serve_service, serve_tls, serve_tls_service, serve_within,
+    Handler, accept, serve, serve_as, serve_service, serve_tls, serve_tls_service, serve_within,
 };
 pub use tls::{Dialer, Duplex, Identity, PlainText, ServerKey, Stream};
+pub use warm::{DISTANT_FROM, keep_warm};
 
 /// What the other end of a TLS connection showed in the handshake, and proved that it holds the key of.
 #[derive(Clone, Debug, PartialEq, Eq)]
