@@ -63,6 +63,7 @@ impl<S: Site> Loop<S> {
             }
             inbox.collect(&mut mail);
             self.table.turn(self.poller.registry(), &events, &mut mail);
+            self.table.greet(self.poller.registry());
         }
         panic!("a connection wakes itself for ever");
     }

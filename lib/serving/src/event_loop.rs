@@ -55,6 +55,11 @@ pub(crate) async fn run(server: Arc<Server<impl Site>>, inbox: Arc<Inbox>) -> io
         inbox.collect(&mut mail);
         // The turn has bounds of its own. The runtime's would put off most of a round's receipts.
         unconstrained(async { table.turn(poller.registry(), &events, &mut mail) }).await;
+        if !table.hellos.is_empty() {
+            // `lag` times how long requests wait. Hellos have a bound of their own, so its timer goes before them.
+            let_others_run().await;
+            unconstrained(async { table.greet(poller.registry()) }).await;
+        }
         let may_have_events = is_interrupted || events.iter().count() == EVENTS_PER_TURN;
         if may_have_events || !table.hellos.is_empty() || inbox.has_mail() {
             yield_now().await;
@@ -68,11 +73,26 @@ pub(crate) async fn run(server: Arc<Server<impl Site>>, inbox: Arc<Inbox>) -> io
     }
 }
 
+/// Goes to the back of the thread's queue. Tokio's `yield_now` would also look for new events, and so start the next
+/// round without a break.
+async fn let_others_run() {
+    let mut has_waited = false;
+    poll_fn(|cx| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
 impl<S: Site> Table<S> {
     fn new(server: Arc<Server<S>>, inbox: Arc<Inbox>) -> Self {
         Self { server, inbox, connections: Slab::new(), hellos: Queue::default() }
     }
 
+    /// All of a turn but its handshakes.
     fn turn(&mut self, registry: &Registry, events: &Events, mail: &mut Mail) {
         for event in events {
             if let Some(connection) = self.connections.get_mut(event.token().0) {
@@ -88,7 +108,6 @@ impl<S: Site> Table<S> {
             let place = self.admit(socket);
             self.poll(registry, place);
         }
-        self.greet(registry);
         self.inbox.note_hellos(self.hellos.len());
     }
 
@@ -124,6 +143,7 @@ impl<S: Site> Table<S> {
                 Err(_) => drop(self.connections.remove(place)),
             }
         }
+        self.inbox.note_hellos(self.hellos.len());
     }
 
     fn shed(&mut self, place: usize) {

@@ -24,12 +24,15 @@ use crate::pacing::{BEFORE_HANDSHAKE, Pacing};
 /// The usual length of a round. A thread that runs out of work sooner naps for the rest.
 const ROUND: Duration = Duration::from_millis(3);
 /// Connections are spread over enough threads to keep each no busier than this.
-const TARGET_LOAD: f64 = 0.75;
+const TARGET_LOAD: f64 = 0.5;
+/// The same for phones' connections. They come evenly, and each further thread would thin the batches of handshakes.
+const TARGET_LOAD_FOR_PHONES: f64 = 0.75;
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
 
 /// One single-threaded runtime for each core. They last as long as the process.
 pub struct Threads {
     workers: Vec<Worker>,
+    target_load: f64,
     seats: AtomicUsize,
     shed: AtomicUsize,
     demand: Mutex<Demand>,
@@ -58,18 +61,21 @@ struct Timesheet {
 impl Threads {
     /// They sleep until they are given work.
     pub fn start() -> io::Result<Self> {
-        Self::with_rounds_of(ROUND)
+        Self::new(ROUND, TARGET_LOAD)
     }
 
-    /// For a server whose callers are too few to share a round of the usual length. Each step of a request may wait
-    /// for a `round`.
+    /// For a server that phones call. Each step of a request may wait for a `round`.
     pub fn with_rounds_of(round: Duration) -> io::Result<Self> {
+        Self::new(round, TARGET_LOAD_FOR_PHONES)
+    }
+
+    fn new(round: Duration, target_load: f64) -> io::Result<Self> {
         let count = thread::available_parallelism()?.get();
         let pacing = Pacing::new(count, Instant::now());
         let workers = (0..count).map(|_| Worker::start(round));
         let demand = Mutex::new(Demand { threads: 1, worked: Duration::ZERO, measured: Instant::now() });
         let (seats, shed) = Default::default();
-        Ok(Self { workers: workers.collect::<io::Result<_>>()?, seats, shed, demand, pacing })
+        Ok(Self { workers: workers.collect::<io::Result<_>>()?, target_load, seats, shed, demand, pacing })
     }
 
     /// How many new connections they have closed unanswered, because they were swamped.
@@ -105,8 +111,9 @@ impl Threads {
             let worked: Duration = self.workers.iter().map(|worker| worker.timesheet().worked()).sum();
             let cores = worked.saturating_sub(demand.worked).div_duration_f64(demand.measured.elapsed());
             // Threads are added at once and given up one at a time, so that a lull does not crowd them.
-            let threads =
-                ((cores / TARGET_LOAD).ceil() as usize).max(demand.threads - 1).clamp(1, self.workers.len());
+            let threads = ((cores / self.target_load).ceil() as usize)
+                .max(demand.threads - 1)
+                .clamp(1, self.workers.len());
             *demand = Demand { threads, worked, measured: Instant::now() };
         }
         demand.threads
