@@ -146,7 +146,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Where the time goes at 30,000 check-ins a second](where-the-time-goes.md)
 - [Benchmarking the default deployment](benchmarking-the-default.md), and [the headline of version 0.1](the-headline-of-version-0-1.md)
 - [An honest benchmark](an-honest-benchmark.md)
-- [What a phone's connection costs the relay](a-phones-connection.md)
+- [What a phone's connection costs the relay](a-phones-connection.md), and [one loop for many connections](one-loop-for-many-connections.md)
 - [What is left in a check-in, and what we could take out](what-is-left-in-a-check-in.md)
 - [What a batch costs a group, and what makes it late](rounds.md)
 - [A round's handshakes and writes are done together](working-in-rounds.md). Replaced in part (its rule for refusing): see [refusing-quickly](refusing-quickly.md).

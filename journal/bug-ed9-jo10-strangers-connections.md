@@ -18,4 +18,4 @@ At its cap a server closed the connections that had kept it waiting longest, who
 connections before their own stale ones. **Cost:** one more pass over the connections for each shedding. **Test:** `a_flood_from_one_address_sheds_no_connection_from_another`, in `transport`.
 
 **What stays open.** A relay promises never to ask for a caller's address, and fronts and the issuer share its code. Before a handshake nothing else tells a flood from a crowd, so no fix keeps that promise
-(`known_issue_jo10_`). The ports for Raft and for keys queue their callers, and were not changed.
+(it was [narrowed later](one-loop-for-many-connections.md#one-address-can-no-longer-shed-all-others)). The ports for Raft and for keys queue their callers, and were not changed.
