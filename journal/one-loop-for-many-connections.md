@@ -61,7 +61,7 @@ A check-in makes eleven system calls. What is left to try is a turn's signatures
 
 ## Overload
 
-Five benchmarks ran side by side on one machine, three times, with [the manual's commands](../docs/benchmarks.md#overload). Its host held the cores back for 9, 1 and 61 s in all. That was before the last change under "Wrong guesses".
+Five benchmarks ran side by side on one machine, three times, with [the manual's commands](../docs/benchmarks.md#overload). Its host held the cores back for 9, 1 and 61 s in all. That was before the timer was moved, as told under "Wrong guesses". One later surge, on a busy machine, kept 152% and was worked off in 33 s.
 
 | | Three runs |
 |---|---|
@@ -89,7 +89,8 @@ An address with over a sixteenth of the connections pays first. Between servers 
 
 - I expected the loop alone to come near 130 µs. The kernel and the cryptography take 159 by themselves on this processor.
 - Fuller threads were first made the rule for fronts too. The test that moves their connections between threads then failed, since one thread always sufficed.
-- The first loop timed a request's wait across two turns' handshakes. On one busy core at 1,000 a second it refused 44 callers where the old code refused none. The timer now goes before the handshakes.
+- The first loop timed a request's wait across two turns' handshakes. On one busy core at 1,000 a second it refused 44 and 101 callers, where the old code refused none in one run.
+  The timer now goes before the handshakes, and two runs refused 0 and 23. After a freeze of a second three refused 16, 0 and 0, and the old code none in one. So it may still refuse a little sooner than it did.
 - To close with the last answer still corked, as the prototype did, discards that answer if the client has just sent more. The socket is shut down first, for 1 µs.
 - A client that always had more to send could keep its thread, since only Tokio's sockets make a task yield. Now one full read ends a connection's turn.
 
