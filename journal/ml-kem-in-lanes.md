@@ -15,8 +15,9 @@ Most of it is Keccak: 44 permutations, which hash the key and expand its matrix.
 
 | Keys at once | AWS-LC | 1 | 2 | 4 | 8 | 16 | 32 |
 |---|---|---|---|---|---|---|---|
+| AVX2, on a quiet Zen 3 | 13.4 | 49 | 24 | 12.3 | 9.2 | **7.6** | 7.5 |
 | AVX2, on a busy Zen 5 | 16.2 | 42 | 21 | 10.9 | 8.5 | **7.2** | 7.1 |
-| AVX-512, on the same | 16.2 | 54 | 27 | 14.1 | 6.1 | 4.4 | **3.9** |
+| AVX-512, on that Zen 5 | 16.2 | 54 | 27 | 14.1 | 6.1 | 4.4 | **3.9** |
 
 So fewer than four keys go to AWS-LC. The roofline for AVX2 is about 16,000 cycles for a key: 13,000 for Keccak, at 190 instructions a round and four a cycle, and 3,000 for the arithmetic.
 

@@ -14,10 +14,12 @@ signature 35 µs of each check-in, and the check about 14. An earlier version (`
 
 ## What each gains alone
 
-`cargo run --release -p rsa-signing --example signing` gives the quickest of 500 tries, in µs. To have AWS-LC do without AVX-512, we hid that from it.
+`cargo run --release -p rsa-signing --example signing` gives the quickest of 500 tries, in µs. To have AWS-LC do without AVX-512 on the Zen 5, we hid that from it.
 
 | | AWS-LC | AVX2 | AWS-LC with AVX-512 | IFMA |
 |---|---|---|---|---|
+| A check, on a quiet Zen 3 | 17.7 | **11.3** | | |
+| A signature, on the same | 641 | **475** | | |
 | A check, on a busy Zen 5 | 14.2 | **9.4** | 14.4 | **3.7** |
 | A signature, on the same | 507 | **408** | 237 | **123** |
 
@@ -25,7 +27,7 @@ The roofline for AVX2 is two multiplications of four lanes a cycle. A check has 
 That is 19,000 and 720,000 cycles each. The inner loops are just those multiplications and their additions, and take about 60% of the time. The rest is the serial choice of
 each quotient, the carries, the scan of the table, and a check's seven blocks of SHA-384.
 
-**A wrong guess.** We expected AVX2 to halve the signature everywhere. Zen 5 has three scalar multipliers, where earlier processors have one, so there AWS-LC is much closer.
+**A wrong guess.** We expected AVX2 to halve the signature, and it takes off a fifth to a quarter: it is about twice its roofline. Without AVX-512 that is still 10 µs of a check-in, and the check 6 more.
 
 A signature fills two lanes, one for each prime. So the issuer gathers the requests that one commit has answered, and leaves to AWS-LC a tail that would fill at most half a vector.
 
