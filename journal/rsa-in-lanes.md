@@ -29,6 +29,8 @@ each quotient, the carries, the scan of the table, and a check's seven blocks of
 
 **A wrong guess.** We expected AVX2 to halve the signature, and it takes off a fifth to a quarter: it is about twice its roofline. Without AVX-512 that is still 10 µs of a check-in, and the check 6 more.
 
+Keeping a block's columns in registers while its quotients are chosen was no quicker: 421 to 458 µs, against 399 to 411.
+
 A signature fills two lanes, one for each prime. So the issuer gathers the requests that one commit has answered, and leaves to AWS-LC a tail that would fill at most half a vector.
 
 ## Why we believe it

@@ -13,6 +13,9 @@ use zeroize::Zeroizing;
 
 use crate::rsa::PrivateKey;
 
+/// Enough to fill the lanes, and few enough that other threads share a rush.
+const MOST_AT_ONCE: usize = 16;
+
 type Asked = Vec<(Number, oneshot::Sender<Option<Number>>)>;
 
 /// A private key, and the numbers that wait for it.
@@ -51,17 +54,24 @@ impl Signing {
         numbers.iter().map(sign).collect()
     }
 
-    /// Lets the other tasks that are ready add their numbers. The first to come back signs them all.
+    /// Lets the other tasks that are ready add their numbers. Each then signs the oldest, until its own has been signed.
     pub async fn sign_in_company(&self, number: &Number) -> Option<Number> {
         let (asker, answer) = oneshot::channel();
         self.asked().push((*number, asker));
         let_others_run().await;
-        if answer.is_empty() {
-            let asked = std::mem::take(&mut *self.asked());
+        while answer.is_empty()
+            && let Some(asked) = self.take_oldest()
+        {
             let signatures = self.sign_all(&Vec::from_iter(asked.iter().map(|(number, _)| number)));
             zip(asked, signatures).for_each(|((_, asker), signature)| _ = asker.send(signature));
         }
         answer.await.ok()?
+    }
+
+    fn take_oldest(&self) -> Option<Asked> {
+        let mut asked = self.asked();
+        let count = asked.len().min(MOST_AT_ONCE);
+        (count > 0).then(|| asked.drain(..count).collect())
     }
 
     fn asked(&self) -> MutexGuard<'_, Asked> {
@@ -95,7 +105,7 @@ mod tests {
         let candidates = std::iter::repeat_with(rand::random::<Half>);
         let mut primes = candidates.filter(|it| it[0] >= 0xc0 && it[127] % 2 == 1 && is_suitable_prime(it));
         let signing = Signing::new([&primes.next().unwrap(), &primes.next().unwrap()]);
-        for count in 0..12 {
+        for count in (0..12).chain([3 * MOST_AT_ONCE - 1]) {
             let mut numbers = Vec::from_iter((0..count).map(|_| rand::random::<Number>()));
             numbers.extend(&[[0; _], signing.modulus(), [0x7f; _]][..count % 4]);
             numbers.reverse();
