@@ -63,6 +63,8 @@ pub(crate) enum Skip {
         "its privacy budget needs a meter, and this device cannot tell whether a backup has set that back"
     )]
     Meter,
+    #[error("it compares two models, and this device loads none")]
+    Rollout,
     #[error("its narrow counters do not agree with its other counters or with its budget")]
     Sample,
 }
@@ -128,6 +130,9 @@ fn check_tariff(tariff: Tariff, config: &Config, installed: Option<Slot>) -> Res
 
 /// Whether the app records all that the job reads. Returns whether that includes domains.
 fn check_needs(job: &CheckedJob, question: &Question, config: &Config, state: &State) -> Result<bool, Skip> {
+    if question.rollout.is_some() && !config.loads_models() {
+        return Err(Skip::Rollout);
+    }
     let mut reads_domains = job.is_opaque();
     if let Some((schema, outline)) = config.schema().zip(state.outlines.last()) {
         if !outline.can_answer(job, question, schema) {

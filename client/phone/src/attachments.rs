@@ -1,6 +1,6 @@
 //! Entries of any kind that an offer's jobs attach, which is how the protocol grows.
 //!
-//! This version has no use for them. It fetches, proves and keeps them all the same, so that it makes the very requests that a
+//! This version uses only candidate models. It fetches, proves and keeps the rest all the same, so that it makes the very requests that a
 //! later version will. It never stops for want of one, since version 0.1 would go on, and so be singled out.
 
 use std::collections::{BTreeMap, BTreeSet};

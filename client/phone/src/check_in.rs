@@ -415,6 +415,7 @@ impl<S: Storage> Phone<S> {
             self.known = verified.known.clone();
         }
         self.note_issuer_keys(verified.offer.offer())?;
+        self.enrol(&verified);
         match goal {
             Goal::Refresh => Ok(Step::Done(Outcome::Refreshed)),
             Goal::Tokens => self.ask_issuer(verified.slot.time()),

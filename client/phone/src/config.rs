@@ -18,6 +18,7 @@ pub struct Config {
     /// Only a simulated phone can know that.
     is_first_installation: bool,
     notices_restores: bool,
+    loads_models: bool,
     schema: Option<Arc<Schema>>,
     /// What hides the time that private work takes. Without one, the sizes of files are not hidden either.
     clock: Option<Arc<dyn Clock>>,
@@ -81,6 +82,11 @@ impl Config {
     /// have gone back at any time, so the phone sends only what a job's budget pays for on every day.
     pub fn blind_to_restores(self) -> Self {
         Self { notices_restores: false, ..self }
+    }
+
+    /// For an app that cannot load a logged model. It skips rollouts, since it would run the same model in either arm.
+    pub fn without_models(self) -> Self {
+        Self { loads_models: false, ..self }
     }
 
     /// For a simulated phone that keeps a [`Disclosure`](crate::Disclosure) too.
@@ -161,6 +167,10 @@ impl Config {
         self.notices_restores
     }
 
+    pub(crate) fn loads_models(&self) -> bool {
+        self.loads_models
+    }
+
     pub(crate) fn clock(&self) -> Option<&dyn Clock> {
         self.clock.as_deref()
     }
@@ -179,6 +189,7 @@ impl Config {
             inquires: true,
             is_first_installation: false,
             notices_restores: true,
+            loads_models: true,
             schema: None,
             clock: Some(Arc::new(SystemClock::default())),
         }

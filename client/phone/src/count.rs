@@ -6,6 +6,7 @@ use zeroize::Zeroizing;
 use crate::{
     Cutoff,
     agenda::{Agenda, Answered},
+    arm::{self, Enrolment},
     reading::Verified,
     tables::Tables,
 };
@@ -17,12 +18,17 @@ pub(crate) fn record(
     verified: &Verified,
     agenda: &Agenda<'_>,
     tables: &Tables<'_>,
+    enrolment: Option<&Enrolment>,
     cutoff: &Cutoff<'_>,
 ) -> (Zeroizing<Vec<u8>>, bool) {
     let (mut sections, mut coins) = (Vec::new(), coins());
     for item @ Answered { section, job, question, .. } in &agenda.answered {
         let in_time = tables.rows(item).take_while(|_| !cutoff.has_passed());
-        sections.push((*section, question.cells(job, in_time, &*verified.known, &mut coins)));
+        let cells = match question.rollout {
+            None => question.cells(job, in_time, &*verified.known, &mut coins),
+            Some(_) => arm::cells(enrolment, item, verified, in_time, &mut coins),
+        };
+        sections.push((*section, cells));
     }
     let is_in_time = !cutoff.has_passed();
     if !is_in_time {

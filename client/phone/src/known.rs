@@ -14,7 +14,7 @@ use protocol::{
     Build, CheckedEndorsement, CheckedJob, ChipCertificate, Domain, Entry, JobError, Model, OfferError,
     decode,
 };
-use question::{Lists, Question};
+use question::{Lists, Question, Stage};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
@@ -48,6 +48,8 @@ pub(crate) struct Known {
     pub jobs: BTreeMap<Hash, (Arc<CheckedJob>, Cost)>,
     /// Of the jobs whose questions this version can read: each as it was logged, and [as it is counted](Question::for_counting).
     pub questions: BTreeMap<Hash, [Question; 2]>,
+    /// The jobs that are stages of a rollout.
+    pub stages: BTreeMap<Hash, Stage>,
     /// What each job attaches.
     pub attachments: BTreeMap<Hash, Vec<Hash>>,
     pub models: BTreeMap<Hash, Model>,
@@ -111,6 +113,7 @@ impl Known {
                     return Err(JobError::Shape("a list is not as long as its job says").into());
                 }
                 if let Ok(question) = job.question.parse::<Question>() {
+                    self.stages.extend(question.stage(&job).map(|it| (id, it)));
                     let counted = question.for_counting(&job);
                     self.questions.insert(id, [question, counted]);
                 }

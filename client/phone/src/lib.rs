@@ -30,6 +30,7 @@
 //! For the same reason, a real phone's steps take fixed times, so they may block for a few seconds.
 
 mod agenda;
+mod arm;
 mod attachments;
 mod blinding;
 mod cache;
@@ -76,6 +77,7 @@ mod upload;
 mod validation;
 mod vault;
 
+pub use arm::Candidate;
 pub use blinding::{Blinding, Token};
 pub use change::Change;
 pub use check_in::{Outcome, Step};

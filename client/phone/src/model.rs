@@ -7,7 +7,7 @@ use tlog::Hash;
 
 use crate::{Phone, Storage};
 
-/// A model's files, each just hashed and found in a manifest that the verified offer names.
+/// A model's files, each just hashed and found in a manifest that the verified offer names, or that its rollout attaches.
 pub struct CheckedModel {
     version: u32,
     files: BTreeMap<String, Vec<u8>>,
@@ -53,6 +53,11 @@ impl CheckedModel {
     pub fn files(&self) -> &BTreeMap<String, Vec<u8>> {
         &self.files
     }
+
+    /// The same, without a copy.
+    pub fn into_files(self) -> BTreeMap<String, Vec<u8>> {
+        self.files
+    }
 }
 
 impl ModelError {
@@ -76,7 +81,7 @@ impl<S: Storage> Phone<S> {
         models
     }
 
-    /// The manifests that its jobs attach. They cannot be loaded, but download their files with the others, as a later version will.
+    /// The manifests that its jobs attach. Download their files after the others, whether or not the phone is to [run one](Self::candidate).
     pub fn attached_models(&self) -> Vec<Model> {
         let entries = self.known.sources.attached.values().filter_map(|entry| decode(entry).ok());
         entries.filter_map(|entry| if let Entry::Model(model) = entry { Some(model) } else { None }).collect()

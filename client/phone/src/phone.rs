@@ -13,6 +13,7 @@ use tlog::{Checkpoint, Hash};
 use crate::{
     Action, Change, Columns, Config, Event, Evidence, Fate, File, MemoryStorage, PaddedDisclosure, Refusal,
     Storage, StorageError, Warning, WarningId,
+    arm::Enrolment,
     change_log::{BLOCK_BYTES, FreeBlocks},
     check_in::Waiting,
     evidence,
@@ -40,6 +41,7 @@ pub struct Phone<S> {
     pub(crate) is_pending_durable: bool,
     pub(crate) head: Option<Arc<Head>>,
     pub(crate) known: Arc<Known>,
+    pub(crate) enrolment: Option<Box<Enrolment>>,
     pub(crate) waiting: Option<Box<Waiting>>,
     pub(crate) fates: Vec<(Slot, Fate)>,
     /// The hash of the account's name, if the app has given that.
@@ -80,6 +82,7 @@ impl<S: Storage> Phone<S> {
             Some(Err(Refusal::Storage(unknown @ StorageError::UnknownFormat(_)))) => return Err(unknown),
             known => known.and_then(Result::ok).unwrap_or_default(),
         };
+        let enrolment = Enrolment::read(&mut storage)?;
         let mut phone = Self {
             config,
             storage,
@@ -88,6 +91,7 @@ impl<S: Storage> Phone<S> {
             is_pending_durable: false,
             head,
             known,
+            enrolment,
             waiting: None,
             fates: Vec::new(),
             account: None,
@@ -341,13 +345,14 @@ impl<S: Storage> Phone<S> {
         // Commit point. Empty files need no room, so this works on a full disk.
         let marked = File::OptOut.write(&mut self.storage, Bytes::new());
         let emptied = [File::Entries, File::Evidence].map(|file| file.write(&mut self.storage, Bytes::new()));
+        let forgotten = self.forget_arm();
         let mut wiped = self.commit(|_| ());
         if wiped.is_err() && marked.is_ok() {
             // A phone that has lost its state keeps to the same limits. With the room that this frees, it need not come to that.
             wiped = File::State.write(&mut self.storage, Bytes::new());
             self.commit(|_| ()).ok();
         }
-        [marked, wiped].into_iter().chain(emptied).collect()
+        [marked, wiped, forgotten].into_iter().chain(emptied).collect()
     }
 
     /// Says that the user has agreed to take part. Until then a new phone records and uploads nothing.
@@ -529,6 +534,7 @@ impl Clone for Phone<MemoryStorage> {
             is_pending_durable: self.is_pending_durable,
             head: self.head.clone(),
             known: self.known.clone(),
+            enrolment: self.enrolment.clone(),
             waiting: None,
             fates: self.fates.clone(),
             account: self.account,

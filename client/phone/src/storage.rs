@@ -62,11 +62,13 @@ pub enum File {
     /// The vault, with the recovery secrets. Keep it where it outlasts a reinstall, and where **neither the operator nor any other device** can
     /// ever read it. Storage that has no such place may forget it at once.
     Secret,
+    /// The seed that picks its arm in a rollout. Private. A phone has none until it joins one.
+    Arm,
 }
 
 /// Storage for simulated phones. A clone shares the bytes of every file until it rewrites them.
 #[derive(Clone, Default)]
-pub struct MemoryStorage([Option<Bytes>; 8]);
+pub struct MemoryStorage([Option<Bytes>; 9]);
 
 /// The phone's storage let it down.
 #[derive(Debug, thiserror::Error)]
@@ -110,6 +112,7 @@ impl File {
             Self::OptOut => "opt-out",
             Self::NoDomains => "no-domains",
             Self::Secret => "secret",
+            Self::Arm => "arm",
         }
     }
 

@@ -33,8 +33,8 @@ impl<S: Storage> Phone<S> {
         let now = if job.cursor.is_by_day() { now.day().slots().end.plus(HOURS_TO_ACT) } else { now };
         let moment = Moment { slot: now, now, takes_rows: true, is_hurried: false, backlog: None };
         let tables = Tables::of(&state, moment, &config);
-        let (record, _) =
-            config.in_fixed_time(agenda.time, |cutoff| count::record(&verified, &agenda, &tables, cutoff));
+        let (record, _) = config
+            .in_fixed_time(agenda.time, |cutoff| count::record(&verified, &agenda, &tables, None, cutoff));
         Ok(Cohort::all_in(&record, job, &verified))
     }
 

@@ -138,7 +138,8 @@ impl<S: Storage> Phone<S> {
                 moment.backlog = self.state.rows.covered(moment).backlog_after(moment.backlog);
             }
             let tables = Tables::of(&self.state, moment, &self.config);
-            let (counted, is_in_time) = count::record(verified, &agenda, &tables, cutoff);
+            let (counted, is_in_time) =
+                count::record(verified, &agenda, &tables, self.enrolment.as_deref(), cutoff);
             // Only once in a row, or rows that are too many to count would keep every later one from counting.
             if !is_in_time && self.state.rows.coverage.has_counted_into(self.state.last_day) {
                 moment = Moment { takes_rows: false, backlog: self.state.backlog, ..moment };

@@ -20,6 +20,7 @@ pub mod domain_name;
 mod expr;
 mod hints;
 mod notes;
+mod rollout;
 mod sample;
 mod sentence;
 mod term;
@@ -30,7 +31,7 @@ use std::{
     str::FromStr,
 };
 
-use protocol::{Dimension, Job};
+use protocol::{Dimension, Hash, Job};
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
@@ -39,6 +40,7 @@ pub use crate::{
     expr::{Expr, Row, Value},
     hints::OPENS_ITS_OWN_TESTS,
     notes::{Formula, MAX_ORDER, Measure, Notes, Order, Pair},
+    rollout::{Criteria, Criterion, Rollout, Stage},
     sample::Sample,
     sentence::sentence,
     term::{Operation, Term},
@@ -78,6 +80,12 @@ pub struct Question {
     /// Whether a row waits until its UTC day has ended. The column `event_date` then says how many days ago that day was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole_days: bool,
+    /// With this, a phone answers only if it has joined that rollout, and its cohort is its arm.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<Rollout>,
+    /// See [`attachments`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attach: Vec<Hash>,
     /// As [`Notes::others`], in a question that is [for counting](Self::for_counting). Earlier phones would skip a job that had
     /// this in its question.
     #[serde(skip)]
@@ -95,6 +103,8 @@ impl Question {
             needs: BTreeMap::new(),
             sample: None,
             whole_days: false,
+            rollout: None,
+            attach: Vec::new(),
             others: Vec::new(),
         }
     }

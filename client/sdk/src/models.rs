@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use phone::{CheckedModel, Phone};
+use phone::{Candidate, CheckedModel, Phone};
 use protocol::Hash;
 
 use crate::{
@@ -39,24 +39,26 @@ pub struct Model {
 impl Tally {
     /// Reads the ledger, downloads what the phone lacks of a model, and loads it: the given version, or else the
     /// newest that the app's schema allows as `model_version`. It blocks on the network. It uploads nothing, and needs no opt-in.
+    ///
+    /// With no version, a rollout may give this phone its candidate instead. **So never tell a server which version that was.**
     #[uniffi::method(default(version = None))]
     pub fn update_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
         let session = self.session().ok_or_else(|| TallyError::Model(BUSY.into()))?;
         session.is_for_models.set(true);
         self.refresh(&session)?;
-        let is_by_version = version.is_some();
-        let version = self.download_model(&session, version, true)?;
-        let version = version.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
-        let offered = manifests(&self.phone_in_fixed_time());
+        let downloaded = self.download_model(&session, version, true)?;
+        let downloaded =
+            downloaded.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
+        let (offered, candidate) = manifests(&self.phone_in_fixed_time());
         drop(session);
-        self.load(&offered, Some(version)).inspect(|it| self.pin(is_by_version.then_some(it.version)))
+        self.choose(self.load(&offered, Some(downloaded)), candidate, version)
     }
 
-    /// Loads a model without the network: the given version, or else the newest that is downloaded and whole.
+    /// Loads a model without the network: the given version, or else this phone's candidate, or else the newest that is downloaded and whole.
     #[uniffi::method(default(version = None))]
     pub fn load_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
-        let offered = manifests(&self.store.phone());
-        self.load(&offered, version).inspect(|_| self.pin(version))
+        let (offered, candidate) = manifests(&self.store.phone());
+        self.choose(self.load(&offered, version), candidate, version)
     }
 }
 
@@ -76,7 +78,7 @@ impl Tally {
     ) -> Result<Option<u32>, TallyError> {
         let (offered, attached) = {
             let phone = self.phone_in_fixed_time();
-            (manifests(&phone), phone.attached_models())
+            (manifests(&phone).0, phone.attached_models())
         };
         let version = version.or_else(|| self.best_first(offered.iter()).first().copied());
         let wanted = offered.iter().find(|model| version == Some(model.version));
@@ -91,27 +93,52 @@ impl Tally {
         let pinned = offered.iter().filter(|it| !is_apps_call && pins.contains(&pin_name(it.version)));
         let needed = pinned.chain([wanted]).flat_map(|model| model.files.values()).map(file_name).collect();
         self.download_whole(session, wanted, &needed)?;
-        // Only so that its requests are those of an app that can run them. So a failure is no error.
+        // Both arms of a rollout download its candidate. A phone can do without it, so a failure is no error.
         let mut others = attached.iter().flat_map(|model| &model.files);
         others.try_for_each(|(name, hash)| self.download_once(session, name, hash)).ok();
         Ok(Some(wanted.version))
     }
 
+    /// Between the `offered` model and a rollout's `candidate`, for an app that has `asked` for a version or has not. Both arms
+    /// read and hash both models, since a request may be waiting.
+    fn choose(
+        &self,
+        offered: Result<Model, TallyError>,
+        candidate: Option<Candidate>,
+        asked: Option<u32>,
+    ) -> Result<Model, TallyError> {
+        if let Some(version) = asked {
+            return offered.inspect(|_| self.pin(version));
+        }
+        // Without the control, one arm would fail where the other ran, and the app might then make requests that tell them apart.
+        let offered = offered?;
+        // A fix that is published during a rollout must reach both arms.
+        let is_better = |it: &CheckedModel| self.rank(it.version()) < self.rank(offered.version);
+        let candidate = candidate.and_then(|it| it.load(|_, hash| self.held_file(hash)));
+        Ok(candidate.filter(is_better).map_or(offered, Model::from))
+    }
+
     /// Has the daily work keep a model that the app runs by its version. If this fails, the next call tries again.
-    fn pin(&self, version: Option<u32>) {
-        if let Some(name) = version.map(pin_name).filter(|name| !self.folder.path.join(name).exists()) {
-            self.folder.replace(&name, &[]).ok();
+    fn pin(&self, version: u32) {
+        if !self.folder.path.join(pin_name(version)).exists() {
+            self.folder.replace(&pin_name(version), &[]).ok();
         }
     }
 
-    /// The newest first. But those whose versions the app's schema lacks come last, since their warnings cannot be recorded.
     fn best_first<'a>(&self, models: impl Iterator<Item = &'a protocol::Model>) -> Vec<u32> {
-        let is_lacking = |version: u32| {
-            self.schema.may_describe(VERSION_COLUMN, &phone::Value::Integer(version.into())) == Some(false)
-        };
         let mut versions: Vec<_> = models.map(|model| model.version).collect();
-        versions.sort_by_key(|version| (is_lacking(*version), Reverse(*version)));
+        versions.sort_by_key(|version| self.rank(*version));
         versions
+    }
+
+    /// The newest is least. But versions that the app's schema lacks come last, since their warnings cannot be recorded.
+    fn rank(&self, version: u32) -> (bool, Reverse<u32>) {
+        let is_held = self.schema.may_describe(VERSION_COLUMN, &phone::Value::Integer(version.into()));
+        (is_held == Some(false), Reverse(version))
+    }
+
+    fn held_file(&self, hash: &Hash) -> Option<Vec<u8>> {
+        self.folder.read(&file_name(hash)).ok()?
     }
 
     /// The caller holds no lock: the operator chooses how long this takes, and an app may do it because of a link (P7).
@@ -119,10 +146,8 @@ impl Tally {
         let best_first = || self.best_first(offered.iter());
         let mut obstacle = "no model is known yet; update the model first".to_owned();
         for version in version.map_or_else(best_first, |version| vec![version]) {
-            match CheckedModel::load(offered, version, |_, hash| self.folder.read(&file_name(hash)).ok()?) {
-                Ok(model) => {
-                    return Ok(Model { version, files: model.files().clone().into_iter().collect() });
-                }
+            match CheckedModel::load(offered, version, |_, hash| self.held_file(hash)) {
+                Ok(model) => return Ok(model.into()),
                 Err(why) => obstacle = why.to_string(),
             }
         }
@@ -180,7 +205,7 @@ impl Tally {
         name: &str,
         hash: &Hash,
     ) -> Result<Option<Bytes>, TallyError> {
-        if self.folder.read(&file_name(hash)).ok().flatten().is_some_and(|held| Hash::of(&held) == *hash) {
+        if self.held_file(hash).is_some_and(|held| Hash::of(&held) == *hash) {
             return Ok(None);
         }
         let file = self.download(session, hash).ok_or_else(|| {
@@ -192,9 +217,15 @@ impl Tally {
     }
 }
 
-/// Those of the last offer that `phone` verified.
-fn manifests(phone: &Phone<Folder>) -> Vec<protocol::Model> {
-    phone.models().into_iter().cloned().collect()
+impl From<CheckedModel> for Model {
+    fn from(model: CheckedModel) -> Self {
+        Self { version: model.version(), files: model.into_files().into_iter().collect() }
+    }
+}
+
+/// Those of the last offer that `phone` verified, and that of its rollout.
+fn manifests(phone: &Phone<Folder>) -> (Vec<protocol::Model>, Option<Candidate>) {
+    (phone.models().into_iter().cloned().collect(), phone.candidate())
 }
 
 fn pin_name(version: u32) -> String {
@@ -226,6 +257,39 @@ mod tests {
         assert!(tally.load_model(Some(2)).is_err());
         let path = format!("/v1/blobs/{}", Hash::of(b"candidate"));
         assert_eq!(servers.0.lock().unwrap().requests.iter().filter(|it| it.path == path).count(), 1);
+    }
+
+    #[test]
+    fn both_arms_of_a_rollout_make_the_same_requests_and_a_rollback_needs_no_download() {
+        let mut world = World::new([]);
+        world.pass((crate::schedule::now() - world.time) / crate::world::HOUR);
+        world.begin_rollout(50);
+        let mut seen = HashMap::new();
+        // All land in one arm once in 500 billion runs.
+        for _ in 0..40 {
+            let (_folder, tally, servers) = test_app::open(world.clone());
+            let version = tally.update_model(None).unwrap().version;
+            assert_eq!(tally.load_model(None).unwrap().version, version);
+            assert!(tally.load_model(Some(2)).is_err());
+            let mut world = servers.0.lock().unwrap();
+            seen.insert(version, std::mem::take(&mut world.requests));
+            let fix = world.log_model(3, b"offered");
+            world.offer.models.push(fix);
+            world.publish();
+            drop(world);
+            assert_eq!(tally.update_model(None).unwrap().version, 3);
+            let mut world = servers.0.lock().unwrap();
+            world.offer.models.pop();
+            world.offer.jobs.clear();
+            world.publish();
+            drop(world);
+            assert_eq!(tally.update_model(None).unwrap().version, 1);
+            assert!(servers.0.lock().unwrap().requests.iter().all(|it| !it.path.contains("blobs")));
+            if seen.len() == 2 {
+                break;
+            }
+        }
+        assert_eq!(seen[&1], seen[&2]);
     }
 
     #[test]

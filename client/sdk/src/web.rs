@@ -69,7 +69,7 @@ impl Browser {
         let deployment = if settings.sandbox { deployment.test_sandbox()? } else { deployment };
         let (config, schema) = deployment.configure(&settings.schema, settings.encapsulate)?;
         let clock = std::sync::Arc::new(PageClock::new(host::Worker));
-        let config = config.with_clock(clock).blind_to_restores();
+        let config = config.with_clock(clock).blind_to_restores().without_models();
         let mut phone = Phone::open(config.clone(), Folder)?;
         if deployment.is_sandbox {
             phone.backdate_installation()?;

@@ -9,6 +9,8 @@ use crate::{Configuration, Issuer};
 
 /// Each is logged, so this bounds what a broken issuer can add to the log.
 const MAX_REPLACED_SETTINGS: usize = 1024;
+/// The same for a front that names candidates and never logs them.
+const MAX_UNLOGGED_CANDIDATES: usize = 256;
 /// The document keeps the issuer's keys for the runs that come within this many days of those on offer.
 const KEY_MARGIN_DAYS: u32 = 32;
 
@@ -18,6 +20,10 @@ const KEY_MARGIN_DAYS: u32 = 32;
 pub enum Change {
     /// A front retires these jobs.
     RetireJobs(BTreeSet<Hash>),
+    /// A front is about to log this model as a candidate. That has no effect if it is logged already.
+    HoldModel(Hash),
+    /// A front promotes this candidate, if it is logged.
+    OfferModel(Hash),
     /// The issuer says what it runs with.
     Issuer(IssuerReport),
 }
@@ -46,6 +52,9 @@ pub enum Refusal {
     /// The issuer has reached its bound.
     #[error("replace more than {MAX_REPLACED_SETTINGS} seeds and `accounts`")]
     TooManySettings,
+    /// Fronts have reached theirs.
+    #[error("name more than {MAX_UNLOGGED_CANDIDATES} candidates that are not logged")]
+    TooManyCandidates,
     /// The deployment has no issuer.
     #[error("publish an issuer's keys where uploads need no tokens")]
     NoIssuer,
@@ -54,12 +63,22 @@ pub enum Refusal {
 impl Change {
     /// `current` with this change made, given the log so far.
     pub fn applied_to(&self, current: &Configuration, catalog: &Catalog) -> Result<Configuration, Refusal> {
-        let mut next = current.clone();
+        let (mut next, is_logged) = (current.clone(), |id: &Hash| catalog.models().contains_key(id));
         match self {
             Self::RetireJobs(jobs) if jobs.iter().all(|id| catalog.jobs().contains_key(id)) => {
                 next.retired.extend(jobs);
             }
             Self::RetireJobs(_) => return Err(Refusal::NoJob),
+            Self::HoldModel(id) if !is_logged(id) => {
+                next.document.candidates.insert(*id);
+                if next.document.candidates.iter().filter(|id| !is_logged(id)).count()
+                    > MAX_UNLOGGED_CANDIDATES
+                {
+                    return Err(Refusal::TooManyCandidates);
+                }
+            }
+            Self::OfferModel(id) if is_logged(id) => _ = next.document.candidates.remove(id),
+            Self::HoldModel(_) | Self::OfferModel(_) => {}
             Self::Issuer(report) => report.apply(&mut next, catalog)?,
         }
         Ok(next)

@@ -390,11 +390,17 @@ impl Survey {
     /// Has offers leave a model out for good, and waits for the first that does.
     pub async fn retire_model(&mut self, version: u32) -> Result<()> {
         let models = self.catalog.models().iter().filter(|(_, model)| model.version == version);
-        let retired: BTreeSet<_> = models.map(|(id, _)| *id).collect();
+        let mut retired: BTreeSet<_> = models.map(|(id, _)| *id).collect();
         ensure!(!retired.is_empty(), "no model of version {version} is logged");
+        // A rollout would go on giving it to phones.
+        let is_given = |job| question::Rollout::of(job).is_some_and(|it| retired.contains(&it.candidate));
+        let jobs = self.catalog.jobs().iter().filter(|(_, it)| is_given(&it.job));
+        retired.extend(Vec::from_iter(jobs.map(|(id, _)| *id)));
         self.amend(|config| config.retired.extend(&retired)).await?;
         self.wait_until(|survey| {
-            survey.offer().is_none_or(|offer| !offer.offer().models.iter().any(|id| retired.contains(id)))
+            survey.offer().is_none_or(|offer| {
+                !offer.offer().models.iter().chain(&offer.offer().jobs).any(|id| retired.contains(id))
+            })
         })
         .await
     }

@@ -75,7 +75,8 @@ pub(crate) async fn change(
     if !may_ask(caller, &change) {
         return Err(caller.may_not("ask for that change to the configuration"));
     }
-    let is_retirement = matches!(change, Change::RetireJobs(_));
+    let changes_offers =
+        matches!(change, Change::RetireJobs(_) | Change::HoldModel(_) | Change::OfferModel(_));
     // A version that loses a race must be sealed and proposed again. So there is one at a time, even if callers hang up.
     let (turn, worker) = (node.changing.clone().lock_owned().await, node.clone());
     let work = tokio::spawn(async move {
@@ -83,7 +84,7 @@ pub(crate) async fn change(
         make(&worker, caller, &change).await
     });
     work.await.map_err(|error| Problem::unavailable("stopping", error))??;
-    if is_retirement {
+    if changes_offers {
         until_witnessed(&node).await?;
     }
     encoded_reading(&node).await

@@ -36,7 +36,7 @@ pub(crate) fn may_store(caller: Party, shelf: Visibility) -> bool {
 pub(crate) fn may_ask(caller: Party, change: &Change) -> bool {
     caller == Party::Operator
         || match change {
-            Change::RetireJobs(_) => caller == Party::Front,
+            Change::RetireJobs(_) | Change::HoldModel(_) | Change::OfferModel(_) => caller == Party::Front,
             Change::Issuer(_) => caller == Party::Issuer,
         }
 }

@@ -245,7 +245,9 @@ impl Shown {
     }
 
     fn model_files(&self, offer: &CheckedOffer) -> impl Iterator<Item = Hash> {
-        let models = offer.offer().models.iter().rev().filter_map(|id| self.log.catalog.models().get(id));
+        let attached = offer.layout().jobs().flat_map(|job| question::attachments(&job.question));
+        let models = offer.offer().models.iter().rev().copied().chain(attached);
+        let models = models.filter_map(|id| self.log.catalog.models().get(&id));
         models.flat_map(|model| model.files.values().copied())
     }
 

@@ -20,6 +20,7 @@ mod life;
 mod limits;
 mod metering;
 mod recovery;
+mod rollouts;
 mod sampling;
 mod tokens;
 mod vectors;

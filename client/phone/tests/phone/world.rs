@@ -199,6 +199,39 @@ impl World {
         self.log(Entry::Model(Model { version, files }))
     }
 
+    /// Offers model 1, and gives model 2 to `percent` of phones. Its rates count warnings, and then those that a check-in tells of.
+    /// Returns its id.
+    pub fn begin_rollout(&mut self, percent: u8) -> Hash {
+        let (offered, candidate) = (self.log_model(1, b"offered"), self.log_model(2, b"candidate"));
+        let rollout = format!(r#""rollout":{{"candidate":"{candidate}"}}"#);
+        self.offer.jobs = vec![
+            self.log_stage(candidate, percent),
+            self.log_by_arm("warnings", &rollout, ""),
+            self.log_by_arm("check_ins", &rollout, r#","n":{"column":"warnings_seen"}"#),
+        ];
+        self.offer.models = vec![offered];
+        self.publish();
+        candidate
+    }
+
+    pub fn log_stage(&mut self, candidate: Hash, percent: u8) -> Hash {
+        let rollout = format!(r#""rollout":{{"candidate":"{candidate}","percent":{percent}}}"#);
+        self.log_by_arm("check_ins", &format!(r#"{rollout},"attach":["{candidate}"]"#), "")
+    }
+
+    fn log_by_arm(&mut self, table: &str, members: &str, selected: &str) -> Hash {
+        let today = self.offer.slots.start;
+        self.log(Entry::Job(job_with("rollout", |job| {
+            job.question = format!(
+                r#"{{"from":"{table}","select":{{"arm":{{"value":{{"integer":0}}}}{selected}}},{members}}}"#
+            );
+            job.dimensions[0].column = "arm".into();
+            (job.dimensions[0].domain, job.max_cohorts) = (Domain::Range { first: 0, count: 2 }, 1);
+            job.slots = Slots::starting(today, 28 * 24);
+            job.counters = vec![Counter { name: "n".into(), cap: 3 }];
+        })))
+    }
+
     /// A new key for today, held by `BUILD`.
     pub fn key(&mut self) -> Key {
         let secret = Hash::of(&self.secrets.len().to_le_bytes()).0;
