@@ -1,5 +1,7 @@
 //! `tally monitoring`.
 
+mod results;
+
 use std::{
     fs::{self, File},
     io::Write,
@@ -8,20 +10,22 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use deployment::{Node, Operator, Role, Service};
+use deployment::{Deployment, Node, Operator, Role, Service};
+use front::api::Client;
 
 use crate::{files::read_text, output::say, target::Folder};
 
 const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
 const RESULT_ALERTS: &str = include_str!("../../../deploy/result-alerts.yml");
 const DASHBOARD: &str = include_str!("../../../deploy/dashboard.json");
+const RESULTS: &str = "results.json";
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to write Prometheus's configuration, the alert rules, and a dashboard for Grafana
     #[arg(value_name = "OUTPUT")]
     output: PathBuf,
-    /// Scrape jobs' results too, with the reader's token in this file. Whoever can query Prometheus can then read them
+    /// Scrape and chart jobs' results too, with the reader's token in this file. Whoever can query Prometheus can then read them
     #[arg(long, value_name = "FILE")]
     results_token: Option<PathBuf>,
     #[command(flatten)]
@@ -81,7 +85,12 @@ scrape_configs:
             ("result-alerts.yml", RESULT_ALERTS.to_owned()),
             ("ca.pem", read_text(&deployment.ca_path())?),
         ]);
-        secrets.push(("results.token", read_text(token)?));
+        let token = read_text(token)?;
+        match results_dashboard(&deployment, &token).await {
+            Ok(dashboard) => files.push((RESULTS, dashboard)),
+            Err(why) => eprintln!("{RESULTS} is not written, since the jobs cannot be listed: {why:#}"),
+        }
+        secrets.push(("results.token", token));
     }
     files.push(("prometheus.yml", config));
     let write = || {
@@ -96,8 +105,16 @@ scrape_configs:
     write().with_context(|| format!("cannot write to {}", args.output.display()))?;
     say!("Start Prometheus with: prometheus --config.file={}", args.output.join("prometheus.yml").display());
     say!("Its token, in metrics.token, can read the nodes' metrics and nothing else.");
-    say!("In Grafana, import {}", args.output.join("dashboard.json").display());
+    for (name, _) in files.iter().filter(|(name, _)| name.ends_with(".json")) {
+        say!("In Grafana, import {}", args.output.join(name).display());
+    }
     Ok(())
+}
+
+async fn results_dashboard(deployment: &Deployment, token: &str) -> Result<String> {
+    let token = token.trim().parse().context("the token given is not one")?;
+    let client = Client::new(deployment.fronts()?, deployment.tls()?, token);
+    Ok(results::dashboard(&results::jobs(&client, &deployment.trust()?).await?))
 }
 
 /// Every front serves the same results. All are scraped, so that the loss of one leaves no gap.

@@ -1,5 +1,6 @@
 //! `tally release`.
 
+mod sync;
 mod wait;
 mod words;
 
@@ -7,11 +8,11 @@ use std::io::{ErrorKind, IsTerminal, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
 use front::api::{
-    self, ExportQuery, Presented, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedJob,
-    VerifiedRelease, VerifyingClient,
+    self, ExportQuery, Period, PeriodSum, Presented, ReleaseReport, ReleaseStanding, ReleaseSummary, Role,
+    Selection, Table, VerifiedJob, VerifiedRelease, VerifyingClient,
 };
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
-use protocol::{Hash, Slot};
+use protocol::{CheckedJob, Hash, Slot};
 
 use self::words::{Comparison, notes};
 pub use self::words::{as_table, bounds};
@@ -27,7 +28,9 @@ use crate::{
   tally release get warnings-by-region 3 --format csv
   tally release get new-model-trial --compare model_version=3,4
   tally release sum warnings-by-region --hours 24 --from 2030-01-01 --to 2030-02-01 --by region
-  tally release export warnings-by-region --hours 24 --format parquet > daily.parquet")]
+  tally release sum warnings-by-region --hours 24 --per month --by
+  tally release export warnings-by-region --hours 24 --format parquet > daily.parquet
+  tally release sync warehouse/")]
 pub enum Command {
     /// List a job's releases, past and to come
     ///
@@ -43,6 +46,11 @@ pub enum Command {
     Sum(Sum),
     /// Print a job's releases as one table, for pandas, DuckDB or a spreadsheet
     Export(Export),
+    /// Keep every job's releases in a folder, for a warehouse. Each run fetches only what is new or has changed
+    ///
+    /// A release is the file NAME/LENGTH/START-ID.FORMAT, with an export's columns. A job that groups by event_date has a
+    /// file for each day of events. A file is rewritten when its marks or its instalments change.
+    Sync(sync::Args),
     /// As the operator, declare lost the charged releases whose numbers no server has any more
     ///
     /// After a restore they would be `pending` for ever. Every front, aggregator and replica of the ledger must be running.
@@ -108,6 +116,9 @@ pub struct Sum {
     /// Keep only these of the columns that the job groups by, and add up over the others. With none, add up everything
     #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', num_args = 0..=1)]
     by: Option<Vec<String>>,
+    /// Print a sum for each week from Monday, or each calendar month, in UTC. A release counts where it starts
+    #[arg(long, value_name = "week|month")]
+    per: Option<Period>,
     /// Print how the second value's cohorts differ from the first's, as in model_version=3,4
     #[arg(long, value_name = "COLUMN=A,B", conflicts_with = "json")]
     compare: Option<Comparison>,
@@ -154,6 +165,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Get(args) => get(args).await,
         Command::Sum(args) => sum(args).await,
         Command::Export(args) => export(args).await,
+        Command::Sync(args) => sync::run(args).await,
         Command::GiveUp(folder) => give_up(folder).await,
     }
 }
@@ -189,7 +201,7 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     let verified = verifying.job(&job, id).await?;
     let (job, title) = (&verified.job, format!("{}, {}", one_line(&verified.job.name), period(slots)));
     let release = verifying.release(&verified, slots).await;
-    let VerifiedRelease { report, raw } = release.with_context(|| format!("no numbers for {title}"))?;
+    let VerifiedRelease { report, raw, .. } = release.with_context(|| format!("no numbers for {title}"))?;
     let held_back = held_back(&target, &verifying, &verified, slots.end).await;
     if let Some(large) = held_back.filter(|it| it.is_large && !matches!(format, Format::Table)) {
         eprintln!("{}", words::held_back(large));
@@ -219,29 +231,39 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     print_file(&table.write(format), format)
 }
 
-async fn sum(Sum { job, range, by, compare, json, target }: Sum) -> Result<()> {
+async fn sum(Sum { job, range, by, per, compare, json, target }: Sum) -> Result<()> {
     let series = job::find(&target.client(Role::Reader)?, &job).await?;
     let verifying = target.verifying_client().await?;
     let (releases, not_out) = verifying.reports(&series, range.into()).await?;
-    let report = api::sum(
-        &releases.iter().map(|(job, report)| (job, report)).collect::<Vec<_>>(),
-        &not_out,
-        by.as_deref(),
-        range.into(),
-    )?;
-    warn_if_held_back(
-        &target,
-        &verifying,
-        &series,
-        releases.iter().map(|(_, it)| (it.job, it.slots.end)).collect(),
-    )
-    .await?;
-    if json {
-        return output::json(&Presented::of(&releases[0].0, report));
+    let releases = Vec::from_iter(releases.iter().map(|(job, report)| (job, report)));
+    let (job, _) = *releases.last().ok_or(api::SumError::Nothing)?;
+    let ends = releases.iter().map(|(_, it)| (it.job, it.slots.end)).collect();
+    warn_if_held_back(&target, &verifying, &series, ends).await?;
+    let in_words = |report: &ReleaseReport, what: String| {
+        let table = compare.as_ref().map_or_else(|| Ok(as_table(report)), |it| it.table(report))?;
+        anyhow::Ok(format!("{}, {}: {what}\n\n{table}\n", one_line(&job.name), period(report.slots)))
+    };
+    let Some(per) = per else {
+        let report = api::sum(&releases, &not_out, by.as_deref(), range.into())?;
+        if json {
+            return output::json(&Presented::of(releases[0].0, report));
+        }
+        return print_sums(&in_words(&report, format!("the sum of {} release(s)", releases.len()))?, job);
+    };
+    let (mut documents, mut tables) = (Vec::new(), Vec::new());
+    for part in per.divide(&releases, &not_out, range.into()) {
+        let PeriodSum { period: slots, is_whole, sum } = part.sum(by.as_deref())?;
+        tables.push(match &sum {
+            Some(sum) => in_words(sum, format!("{}a whole {per}", if is_whole { "" } else { "not " }))?,
+            None => format!("{}, {}: no release is out\n", one_line(&job.name), period(slots)),
+        });
+        let sum = sum.map(|it| Presented::of(part.releases[0].0, it));
+        documents.push(PeriodSum { period: slots, is_whole, sum });
     }
-    let (job, count) = (&releases[0].0, releases.len());
-    let title = format!("{}, {}: the sum of {count} release(s)", one_line(&job.name), period(report.slots));
-    let table = compare.map_or_else(|| Ok(as_table(&report)), |it| it.table(&report))?;
+    if json { output::json(&documents) } else { print_sums(&tables.join("\n"), job) }
+}
+
+fn print_sums(tables: &str, job: &CheckedJob) -> Result<()> {
     let lacking = match query::days::ByDay::of(job) {
         Some(_) => {
             "A day's count is a lower bound for a week, while late phones still send it. Its rate is of those that have."
@@ -249,9 +271,7 @@ async fn sum(Sum { job, range, by, compare, json, target }: Sum) -> Result<()> {
         None => "A count is also a lower bound if its cohort was withheld from any of the releases.",
     };
     let limits: String = words::limits(job).map(|it| one_line(&it) + "\n").collect();
-    print(
-        harmless(&format!("{title}\n\n{table}\n{limits}{lacking}\n\n{}\n", job::definition(job))).as_bytes(),
-    )
+    print(harmless(&format!("{tables}{limits}{lacking}\n\n{}\n", job::definition(job))).as_bytes())
 }
 
 async fn export(Export { job, format, range, by, target }: Export) -> Result<()> {

@@ -12,7 +12,7 @@ use axum::{
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, ExportQuery, Format, JobReport, Presented, PresentedSummary, Query, SumQuery,
+    Client, Error, ExportQuery, Format, JobReport, PeriodSum, Presented, PresentedSummary, Query, SumQuery,
     UnknownShare, VerifiedLog, VerifyingClient, page_start, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
@@ -47,6 +47,7 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
         .route("/api/jobs/{job}/releases", get(releases))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(release))
         .route("/api/jobs/{job}/sum", get(sum))
+        .route("/api/jobs/{job}/sums/{period}", get(sums))
         .route("/api/jobs/{job}/held-back/{end}", get(held_back))
         .route("/api/jobs/{job}/export/{format}", get(export))
         .with_state(Arc::new(reader)))
@@ -121,6 +122,18 @@ async fn sum(
     let verify = async { reader.verifying().await?.reports(&series, query.selection).await };
     let (reports, not_out) = verify.await.map_err(as_problem)?;
     query.of(reports.iter().map(|(job, report)| (job, report)), &not_out).map(Json)
+}
+
+async fn sums(
+    State(reader): State<Arc<Reader>>,
+    Path((series, period)): Path<(String, String)>,
+    RawQuery(query): RawQuery,
+) -> Result<Json<Vec<PeriodSum<Presented>>>, Problem> {
+    let period = period.parse().map_err(|why| Problem::not_found("unknown_period", why))?;
+    let query = SumQuery::parse(&query.unwrap_or_default())?;
+    let verify = async { reader.verifying().await?.reports(&series, query.selection).await };
+    let (reports, not_out) = verify.await.map_err(as_problem)?;
+    query.per(period, reports.iter().map(|(job, report)| (job, report)), &not_out).map(Json)
 }
 
 async fn held_back(

@@ -191,6 +191,34 @@ fn with_the_provider(site: &Site, tests: &str) {
     in_a_browser(tests, &settings);
 }
 
+/// Runs the queries of the dashboard of results, as Grafana would.
+async fn its_panel_has_a_band(site: &Site, prometheus: &Prometheus) {
+    let dashboard: serde_json::Value =
+        serde_json::from_slice(&fs::read(site.path("monitor/results.json")).unwrap()).unwrap();
+    let named = |list: &serde_json::Value, key: &str, name: &str| {
+        list.as_array().unwrap().iter().find(|it| it[key] == name).unwrap().clone()
+    };
+    let menu = named(&dashboard["templating"]["list"], "name", "by_site");
+    let values = persist(async || {
+        prometheus.query(menu["query"].as_str().unwrap().strip_prefix("query_result").unwrap()).await
+    })
+    .await;
+    assert_eq!(Vec::from_iter(values.iter().map(|(labels, _)| &*labels["site"])), [ODD_SITE, "calm"]);
+    let panel = named(&dashboard["panels"], "title", "waves: warnings, ${by_site}");
+    assert!(panel["fieldConfig"].to_string().contains(r#"{"id":"custom.fillBelowTo","value":"low"}"#));
+    for series in ["estimate", "low", "high", "only a lower bound"] {
+        let query = named(&panel["targets"], "legendFormat", series)["expr"]
+            .as_str()
+            .unwrap()
+            .replace("${by_site}", "calm");
+        assert_eq!(
+            persist(async || prometheus.query(&query).await).await,
+            [(Default::default(), 4.0)],
+            "{query}"
+        );
+    }
+}
+
 async fn prometheus_sees_a_spike(site: &Site, cluster: &Cluster, phones: &Newcomers) {
     let (first, api) = (START.plus(1), &site.deployment().api(api::Role::Engineer).unwrap());
     let sites = ["calm", ODD_SITE, "rare"].map(str::to_owned);
@@ -254,6 +282,7 @@ async fn prometheus_sees_a_spike(site: &Site, cluster: &Cluster, phones: &Newcom
 
     set_clock(site, first.plus(3));
     until_warnings_are(&[("calm", 4.0), (ODD_SITE, 12.0)]).await;
+    its_panel_has_a_band(site, &prometheus).await;
     let fired =
         r#"last_over_time(ALERTS{alertname="TallyResultSpike",alertstate="firing",column="warnings"}[1h])"#;
     let spikes =

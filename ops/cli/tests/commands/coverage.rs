@@ -283,6 +283,11 @@ async fn rates_and_days_are_right_however_phones_upload() {
     let cells =
         ["event_date", "region", "n", "n_per_1000", "base"].map(|name| line[name].to_string()).join(" ");
     assert_eq!((spike.rows.len(), &*cells), (FLEETS.len(), r#""2030-01-09" "IN" 800 8000.0 100.0"#));
+    stage.site.ok("release sync warehouse --format jsonl");
+    assert_eq!(
+        crate::periods::files(&stage.site.path("warehouse"))["drawn/by-event-date/2030-01-09.jsonl"],
+        lines
+    );
 
     let mut console = stage.site.start("console");
     let link = crate::console::link(&mut console);

@@ -4,6 +4,7 @@ import { get, getFile, keepAsking } from "../api.js";
 import { aside, complaint, field, h, heading, menu, notice, page, redraw, select } from "../dom.js";
 import { about } from "../job.js";
 import { chart } from "../results/chart.js";
+import { byPeriod } from "../results/periods.js";
 import { hasClauses, result } from "../results/result.js";
 import { caveats, chip, describe, isRate, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
@@ -43,7 +44,8 @@ export async function results({ id, query, signal }) {
   function show(view) {
     const isTableOpen = Boolean(body.querySelector("details[open]"));
     redraw(standing, about(current.summary, current.running_cost));
-    redraw(body, controls(view, choose, save), overTime(view, choose), inOneRelease(view, choose));
+    const periods = view.periods && byPeriod(nameOf(view.metric, view.perInChart), view);
+    redraw(body, controls(view, choose, save), overTime(view, choose), periods, inOneRelease(view, choose));
     body.querySelector("details").open = isTableOpen;
     body.ariaBusy = false;
     drawn = view;
@@ -136,6 +138,7 @@ function controls(view, choose, save) {
       job.releases.map(({ length }) => [length, every(length)]),
       view.length,
     ),
+    control("Add up", "per", [["", "No"], ["week", "Each week"], ["month", "Each month"]], view.per),
     control("Model", "model", [["", "All together"], ...versions], subject),
     subject !== null &&
       control(

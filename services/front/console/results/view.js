@@ -4,6 +4,7 @@ import { get } from "../api.js";
 import { jobOf } from "../job.js";
 import { HOUR } from "../words.js";
 import { asDay, dateColumn, isByDay, undated, withoutDate } from "./days.js";
+import { pathOfPeriods } from "./periods.js";
 import { withEveryRow } from "./result.js";
 import { isComparable, isSampled, keptBy, metrics, releasedValues, sumFor, total, valuesOf } from "./totals.js";
 
@@ -63,7 +64,10 @@ export async function load(series, current, query, fetched) {
   const per = (release, cohorts) => release?.report && sumFor(job, release, cohorts).per;
   const perInChart = per(releases.findLast(({ report }) => report), wanted);
   const perInTable = per(chosen.release, inTable.at(-1)) ?? perInChart;
-  return { job, now, length, summedBy, perInChart, perInTable, back, pages, releases, heldBack, rate, openingRate, ...chosen };
+  const period = ["week", "month"].find((it) => it === query.get("per"));
+  const periods = period && (await get(pathOfPeriods(series, job, period, length, wanted)));
+  const comparable = [...jobs.keys()].filter((id) => isComparable(jobs.get(id), logged));
+  return { job, per: period, periods, comparable, now, length, summedBy, perInChart, perInTable, back, pages, releases, heldBack, rate, openingRate, ...chosen };
 }
 
 /** The releases of `series` that start in the slot `from` or later. */

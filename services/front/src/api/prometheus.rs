@@ -4,11 +4,11 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, fmt::Write};
 
-use protocol::Job;
+use protocol::{CheckedJob, Hash, Job, Release, Slots};
 use query::Interval;
 use question::Value;
 
-use super::{LabelledRow, Limit, Rate, ReleaseReport, SizedCaveat, full_name};
+use super::{Context, LabelledRow, Limit, Rate, ReleaseReport, SizedCaveat, full_name, label};
 
 /// Of one release. Every cohort is several series, which Prometheus keeps in memory.
 const MAX_COHORTS: usize = 1000;
@@ -75,6 +75,31 @@ const SECONDS_IN_A_DAY: f64 = 86_400.0;
 
 /// One release's lines for each metric. The format wants all of a metric's lines together, whichever release they are of.
 pub struct Samples([String; METRICS.len()]);
+
+/// How one job's results are labelled on the page.
+pub struct Charted {
+    /// The labels of its dimensions.
+    pub dimensions: Vec<String>,
+    /// The `column` of each number that it selects, and whether that is a share.
+    pub columns: Vec<(String, bool)>,
+}
+
+impl Charted {
+    /// Those of `job`. `None` if it has no release.
+    pub fn of(job: &CheckedJob) -> Option<Self> {
+        let slots = Slots::starting(job.slots.start, job.releases.first()?.length).within(job.slots);
+        let empty = Release { salt: Hash::default(), job: job.id(), slots, rows: Vec::new() };
+        let report = label(job, &[], &empty, Hash::default(), Context::default())?;
+        let (mut taken, selected) = (BTreeSet::new(), Vec::from_iter(report.counts()));
+        let counts = report.columns.iter().enumerate().filter(|(_, it)| !it.is_part);
+        let counts = counts.map(|(at, it)| (selected.contains(&at), &it.name, false));
+        let all = counts.chain(report.measures.iter().map(|it| (true, &it.name, it.formula.is_rate())));
+        let named = all
+            .map(|(is_selected, name, is_share)| (is_selected, (unused(name.clone(), &mut taken), is_share)));
+        let columns = named.filter_map(|(is_selected, column)| is_selected.then_some(column)).collect();
+        Some(Self { dimensions: label_names(&report.dimensions), columns })
+    }
+}
 
 impl Samples {
     /// Of a release of `job`, from whose result so many small cohorts were `dropped`.

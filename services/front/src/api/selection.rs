@@ -5,7 +5,9 @@ use protocol::{CheckedJob, Job, Slot, Slots};
 use query::days::{ByDay, MAX_DAYS_AGO};
 use transport::Problem;
 
-use super::{Presented, ReleaseReport, ReleaseSummary, presented::Comparison, sum};
+use super::{
+    Period, PeriodSum, Presented, ReleaseReport, ReleaseSummary, SumError, presented::Comparison, sum,
+};
 
 /// Releases of one length from each job. They never overlap, so an export's rows can be summed.
 ///
@@ -69,14 +71,34 @@ impl SumQuery {
         not_out: &[ReleaseSummary],
     ) -> Result<Presented, Problem> {
         let releases: Vec<_> = releases.collect();
-        let by = |names| {
-            sum(&releases, not_out, names, self.selection)
-                .map_err(|why| Problem::bad_request("bad_query", why))
-        };
+        let by = |names| sum(&releases, not_out, names, self.selection).map_err(bad_sum);
         let cohorts = self.compare.as_ref().map(|_| by(None)).transpose()?;
         let sum = by(self.by.as_deref())?;
         Presented::new(releases[0].0, sum, self.compare.as_ref(), cohorts.as_ref())
     }
+
+    /// The same for each `period`.
+    pub fn per<'a>(
+        &self,
+        period: Period,
+        releases: impl Iterator<Item = (&'a CheckedJob, &'a ReleaseReport)>,
+        not_out: &[ReleaseSummary],
+    ) -> Result<Vec<PeriodSum<Presented>>, Problem> {
+        let mut sums = Vec::new();
+        for part in period.divide(&Vec::from_iter(releases), not_out, self.selection) {
+            let PeriodSum { period, is_whole, sum } = part.sum(self.by.as_deref()).map_err(bad_sum)?;
+            let cohorts = self.compare.as_ref().map(|_| part.sum(None)).transpose().map_err(bad_sum)?;
+            let cohorts = cohorts.and_then(|it| it.sum);
+            let present =
+                |sum| Presented::new(part.releases[0].0, sum, self.compare.as_ref(), cohorts.as_ref());
+            sums.push(PeriodSum { period, is_whole, sum: sum.map(present).transpose()? });
+        }
+        Ok(sums)
+    }
+}
+
+fn bad_sum(why: SumError) -> Problem {
+    Problem::bad_request("bad_query", why)
 }
 
 /// What an export holds.
@@ -115,13 +137,17 @@ impl Selection {
             slots.start.0.wrapping_sub(job.slots.start.0).is_multiple_of(kind.length)
                 && slots == Slots::starting(slots.start, kind.length).within(job.slots)
         });
-        let has_day =
-            |days_ago: u32| self.starts().contains(Slot(slots.start.0.saturating_sub(24 * days_ago)));
         is_of_kind
-            && match (has_day(0), (1..=MAX_DAYS_AGO).any(has_day)) {
-                (by_upload, by_event) if by_upload == by_event || ByDay::of(job).is_none() => by_upload,
-                (_, by_event) => by_event,
+            && match [false, true].map(|is_by_day| self.has_start(slots.start, is_by_day)) {
+                [by_upload, by_event] if by_upload == by_event || ByDay::of(job).is_none() => by_upload,
+                [_, by_event] => by_event,
             }
+    }
+
+    /// Whether `from` and `to` choose a release with this `start`, of a job that `is_by_day` of the event or is not.
+    pub fn has_start(self, start: Slot, is_by_day: bool) -> bool {
+        let mut days_ago = if is_by_day { 1..=MAX_DAYS_AGO } else { 0..=0 };
+        days_ago.any(|days| self.starts().contains(Slot(start.0.saturating_sub(24 * days))))
     }
 
     pub(crate) fn starts(self) -> Slots {

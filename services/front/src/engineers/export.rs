@@ -43,18 +43,44 @@ pub(super) async fn sum(
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
     let query = SumQuery::parse(&query.unwrap_or_default())?;
-    let keep = |all: &mut Vec<_>, job: &Arc<CheckedJob>, report| {
-        all.push((job.clone(), report));
-        Some(())
-    };
-    let (reports, not_out, _room) = shared.fold(job, query.selection, |_| Ok(Vec::new()), keep).await?;
+    let (reports, not_out, _room) = shared.reports(job, query.selection).await?;
     compute(move || {
         Ok(Json(query.of(reports.iter().map(|(job, it)| (&**job, it)), &not_out)?).into_response())
     })
     .await
 }
 
+pub(super) async fn sums(
+    State(shared): State<Shared>,
+    Path((job, period)): Path<(String, String)>,
+    RawQuery(query): RawQuery,
+) -> Result<Response, Problem> {
+    let period = period.parse().map_err(|why| Problem::not_found("unknown_period", why))?;
+    let query = SumQuery::parse(&query.unwrap_or_default())?;
+    let (reports, not_out, _room) = shared.reports(job, query.selection).await?;
+    compute(move || {
+        Ok(Json(query.per(period, reports.iter().map(|(job, it)| (&**job, it)), &not_out)?).into_response())
+    })
+    .await
+}
+
+/// Releases, each with its job.
+pub(super) type Reports = Vec<(Arc<CheckedJob>, ReleaseReport)>;
+
 impl Shared {
+    /// The selected releases of `series` that are out, and the others.
+    pub(super) async fn reports(
+        &self,
+        series: String,
+        selection: Selection,
+    ) -> Result<(Reports, Vec<ReleaseSummary>, Room), Problem> {
+        let keep = |all: &mut Vec<_>, job: &Arc<CheckedJob>, report| {
+            all.push((job.clone(), report));
+            Some(())
+        };
+        self.fold(series, selection, |_| Ok(Vec::new()), keep).await
+    }
+
     /// Adds each selected release of `series` that is out to what `begin` makes of its jobs, and lists the others.
     async fn fold<T: Send + 'static>(
         &self,

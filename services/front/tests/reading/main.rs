@@ -1,0 +1,3 @@
+//! What is worked out from many releases, with no server.
+
+mod periods;
