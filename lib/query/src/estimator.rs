@@ -66,6 +66,8 @@ struct Sampled {
     of_all_rows: Vec<usize>,
     /// Whether a phone can have several cohorts to draw from.
     is_drawn: bool,
+    /// Whether its cohorts are a rollout's arms. The chance of which phones are in which then stays the same on every day.
+    has_arms: bool,
     /// Whether the job's own budget can make phones leave the narrow counts out.
     is_rationed: bool,
 }
@@ -125,6 +127,9 @@ impl Estimator {
             totals[column].cap = job.caps[column];
             counts[column] =
                 if is_rounded { Total::interval_with_chance } else { with_the_draw }(totals[column]);
+        }
+        if job.has_arms {
+            totals.iter_mut().zip(row).for_each(|(total, whole)| total.cap = whole.cap);
         }
         let pool = self.pools.get(&level);
         let in_parts =
@@ -195,6 +200,7 @@ impl Sampled {
             caps: [1.0].into_iter().chain(caps).collect(),
             of_all_rows: narrow.clone().find(is_plain).map_or_else(|| narrow.collect(), |it| vec![it]),
             is_drawn: !notes.one_cohort,
+            has_arms: question.rollout.is_some(),
             is_rationed: !affords_every_cap(job),
             pairs: notes.pairs,
         })

@@ -6,7 +6,7 @@ use privacy::{Budget, METER_DAYS};
 use protocol::{Dimension, Domain, Job, JobError, Slot, Slots};
 use question::{CHECK_INS, Criteria, Criterion, Expr, Formula, Notes, Question, Rollout, Stage, Value};
 
-use crate::{Caveat, Schema, SqlError, compile};
+use crate::{Schema, SqlError, compile_per_phone};
 
 /// The one dimension of those jobs.
 const ARM: &str = "arm";
@@ -43,8 +43,8 @@ pub enum RolloutError {
          COUNTIF(action = 'trusted') / COUNT(*) AS overruled FROM warnings"
     )]
     NotRates,
-    #[error("bounds or noise of your own can cut off more in one arm than in the other; leave them out")]
-    Bounds,
+    #[error("a rollout's rates are per phone, since bounds on rows can cut off more in one arm; leave out `per`")]
+    PerRow,
     #[error("a rollout takes one rate as its aim and up to three as guards, each with a name of its own")]
     Count,
     #[error("no rate is called {0}")]
@@ -68,7 +68,7 @@ pub fn jobs(request: &Request<'_>, schema: &Schema, start: Slot) -> Result<Vec<J
     }
     let (mut jobs, mut rates) = (Vec::new(), Vec::new());
     for (at, sql) in sql.iter().enumerate() {
-        let job = compile(name, sql, schema, start).map_err(|why| RolloutError::Sql(at, why))?;
+        let job = compile_per_phone(name, sql, schema, start).map_err(|why| RolloutError::Sql(at, why))?;
         let names = rates_of(&job)?;
         let job = Job { name: format!("{name}.{}", names[0]), ..job };
         rates.extend(names.into_iter().map(|name| Criterion {
@@ -98,7 +98,7 @@ pub fn jobs(request: &Request<'_>, schema: &Schema, start: Slot) -> Result<Vec<J
         ..aim.clone()
     };
     jobs.push(sizes.calibrated()?);
-    let mut jobs = Vec::from_iter(jobs.into_iter().map(|it| by_arm(it, stage, &aim)));
+    let mut jobs = Vec::from_iter(jobs.into_iter().map(|it| by_arm(it, stage, &aim, schema)));
     let last = jobs.len() - 1;
     jobs[last] = for_stage(&jobs[last], stage.percent, aim.slots.start)?;
     Ok(jobs)
@@ -140,22 +140,20 @@ fn rates_of(job: &Job) -> Result<Vec<String>, RolloutError> {
     if !are_rates {
         return Err(RolloutError::NotRates);
     }
-    if job.max_cohorts > 1
-        || Caveat::of(job).iter().any(|it| matches!(it, Caveat::Bounded | Caveat::MayHoldBack))
-    {
-        return Err(RolloutError::Bounds);
+    if !notes.per_phone {
+        return Err(RolloutError::PerRow);
     }
     Ok(notes.measures.into_iter().map(|it| it.name).collect())
 }
 
 /// All rows of `job` are counted in one cohort, and the phone puts its arm in that one's place.
-fn by_arm(job: Job, Stage { candidate, .. }: Stage, aim: &Job) -> Job {
+fn by_arm(job: Job, Stage { candidate, .. }: Stage, aim: &Job, schema: &Schema) -> Job {
     let question = job.question.parse::<Question>().expect("it has just been compiled");
     let question = question.selecting(ARM, Expr::Value(Value::Name(ARMS[0].into())));
-    let Notes { owner, description, .. } = Notes::of(aim);
+    let Notes { owner, team, readers, description, .. } = Notes::of(aim);
     Job {
         question: Question { rollout: Some(Rollout { candidate, percent: None }), ..question }.text(),
-        notes: Notes { owner, description, ..Notes::of(&job) }.text(),
+        notes: Notes { owner, team, readers, description, schema_size: Some(schema.size()), ..Notes::of(&job) }.text(),
         dimensions: vec![Dimension {
             column: ARM.into(),
             domain: Domain::Names(ARMS.map(Into::into).into()),

@@ -26,6 +26,9 @@ pub enum Command {
         /// What jobs will call `model_version`
         #[arg(long)]
         version: u32,
+        /// Give it to no phone until `tally rollout start` does
+        #[arg(long)]
+        candidate: bool,
         #[command(flatten)]
         go: GoAhead,
         #[command(flatten)]
@@ -52,7 +55,7 @@ pub struct GoAhead {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Publish { path, version, go, target } => publish(&path, version, go, &target).await,
+        Command::Publish { path, version, candidate, go, target } => publish(&path, version, candidate, go, &target).await,
         Command::Retire { version, folder } => {
             Survey::of(&folder.open()?).await?.retire_model(version).await?;
             say!("Model {version} is retired, and no longer offered.");
@@ -61,7 +64,7 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-async fn publish(path: &Path, version: u32, go: GoAhead, target: &Target) -> Result<()> {
+async fn publish(path: &Path, version: u32, is_candidate: bool, go: GoAhead, target: &Target) -> Result<()> {
     let cannot_read = || format!("cannot read a model from {}", path.display());
     let ModelFiles { shown, hidden } = ModelFiles::at(path).with_context(cannot_read)?;
     let names = shown.iter().map(|file| file.name.as_str()).collect::<Vec<_>>().join(", ");
@@ -86,7 +89,10 @@ async fn publish(path: &Path, version: u32, go: GoAhead, target: &Target) -> Res
     );
     let files = shown.into_iter().map(|file| Ok((file.name, fs::read(file.path)?)));
     let files = files.collect::<Result<Vec<_>>>().with_context(cannot_read)?;
-    let published = client.publish_model(version, files).await?;
+    let published = match is_candidate {
+        true => client.publish_candidate(version, files).await?,
+        false => client.publish_model(version, files).await?,
+    };
     say!("Model {version} ({names}) is entry {} of the ledger.", published.index);
     Ok(())
 }

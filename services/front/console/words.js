@@ -93,7 +93,7 @@ export function question(job) {
 
 /** All that one phone gives the job, and what protects it: a sentence each. */
 export function terms(job) {
-  const { select, sample } = parsed(job.question);
+  const { select, sample, rollout } = parsed(job.question);
   const computed = (name) => Object.hasOwn(select ?? {}, name) && expression(select[name]);
   const counter = ({ name, cap }) =>
     name === sample?.cut
@@ -101,7 +101,9 @@ export function terms(job) {
       : `“${name}” counts ${computed(name) ? `by “${computed(name)}”` : "every row"}, up to ${cap} a day in each.`;
   return [
     `A phone adds itself to at most ${count(job.max_cohorts, "cohort")} a day${sample && job.dimensions.length > 0 ? ", drawn at random, and weights its counts" : ""}.`,
-    ...job.dimensions.filter(({ column }) => computed(column)).map(({ column }) => `“${column}” is ${computed(column)}.`),
+    ...(rollout?.percent ? [`It gives a candidate model to ${JSON.stringify(rollout.percent)}% of phones.`] : []),
+    ...(rollout ? ["Its cohorts are the arms of a rollout. Each phone picks its own, in secret."] : []),
+    ...job.dimensions.filter(({ column }) => !rollout && computed(column)).map(({ column }) => `“${column}” is ${computed(column)}.`),
     ...job.dimensions
       .filter(({ domain }) => domain === "opaque")
       .map(() => "Only phones that have turned it on name a domain, and never a subdomain or a path."),

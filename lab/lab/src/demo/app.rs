@@ -53,11 +53,11 @@ impl App {
         Ok(Self { guesses: query::Crowd::with_commonest(REGIONS, &schema, &Fleet::default()), models })
     }
 
-    /// Has the phone with this `number` record what it has seen since its last upload, for one in the hour of `now`.
-    pub fn live_a_day(&self, phone: &mut Phone<MemoryStorage>, number: u32, now: u64) -> Result<Truth> {
+    /// Has the phone with this `number`, which runs this `version`, record what it has seen since its last upload, for one in the hour of `now`.
+    pub fn live_a_day(&self, phone: &mut Phone<MemoryStorage>, number: u32, version: u32, now: u64) -> Result<Truth> {
         // A phone is described the same way every day, and its links are new.
         let described = self.guesses.description(&mut SmallRng::seed_from_u64(number.into()));
-        let (version, dice) = (VERSIONS[number as usize % VERSIONS.len()], &mut rand::rng());
+        let dice = &mut rand::rng();
         let mut description = pick(&described, &["region", "language", "platform", "app_version"]);
         if number.is_multiple_of(SMALL_REGION.1) {
             description = description.name("region", SMALL_REGION.0);

@@ -18,11 +18,11 @@ use fleet::{
     https::{Call, Dialer, Line, Reply},
 };
 use indicatif::ProgressBar;
-use phone::{Advice, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Step, Verdict};
+use phone::{Advice, CheckedModel, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Step, Verdict};
 use platform::Clock;
-use protocol::Slot;
+use protocol::{Hash, Slot};
 use tokio::{sync::Mutex, task::JoinSet, time::sleep};
-use transport::StatusCode;
+use transport::{Bytes, StatusCode};
 
 use super::{
     app::{App, Truth, VERSIONS},
@@ -44,6 +44,8 @@ struct Shared {
     /// By number, which is also the number of the phone's account.
     phones: Vec<Mutex<Phone<MemoryStorage>>>,
     app: App,
+    /// The files of both models.
+    downloads: BTreeMap<Hash, Bytes>,
     dialer: Dialer,
     /// Or the relay, if there is one.
     front: String,
@@ -73,23 +75,25 @@ impl Crowd {
             let step = phone.refresh(stage.clock.now())?;
             line.carry(&mut phone, step).await?;
             let (mut downloads, mut models) = (BTreeMap::new(), BTreeMap::new());
-            for hash in phone.models().into_iter().flat_map(|model| model.files.values()) {
+            let manifests = Vec::from_iter(phone.models().into_iter().cloned().chain(phone.attached_models()));
+            for hash in manifests.iter().flat_map(|model| model.files.values()) {
                 let reply = line.call(Call::Get(format!("/v1/blobs/{hash}"))).await;
                 downloads.insert(*hash, reply.and_then(Reply::for_phone).context("a download failed")?);
             }
             for version in VERSIONS {
                 let model =
-                    phone.load_model(version, |_, hash| downloads.get(hash).map(|file| file.to_vec()))?;
+                    CheckedModel::load(&manifests, version, |_, hash| downloads.get(hash).map(|file| file.to_vec()))?;
                 models.insert(version, Classifier::from_files(model.files())?);
             }
-            Ok((phone, models))
+            Ok((phone, models, downloads))
         };
-        let (scout, models) = patiently("download the models", prepare).await?;
+        let (scout, models, downloads) = patiently("download the models", prepare).await?;
         Ok(Self(Arc::new(Shared {
             config,
             scout: scout.into(),
             phones: (0..phones).map(|_| new.clone().into()).collect(),
             app: App::new(models)?,
+            downloads,
             dialer,
             front,
             clock: stage.clock.clone(),
@@ -154,8 +158,8 @@ impl Crowd {
         let mut reasons = BTreeSet::new();
         for number in 0..count {
             let mut phone = Phone::open(self.0.config.clone(), MemoryStorage::default())?;
-            self.0.app.live_a_day(&mut phone, number, self.0.clock.now())?;
-            match self.0.call(&mut phone, front).await {
+            self.0.app.live_a_day(&mut phone, number, VERSIONS[0], self.0.clock.now())?;
+            match self.0.call(&mut phone, front, Phone::check_in).await {
                 Err(refusal) if refusal.advice() == Advice::Report => reasons.insert(refusal.code()),
                 other => bail!("a phone did not see through the tampered build: {other:?}"),
             };
@@ -174,11 +178,23 @@ impl Shared {
         let mut phone = self.phones[number as usize].lock().await;
         ensure!(self.fetch_tokens(&mut phone, number, lines).await?, "the issuer refused a phone its token");
         phone.forget_spending()?;
-        let truth = self.app.live_a_day(&mut phone, number, self.clock.now())?;
-        match self.call(&mut phone, &self.front).await? {
+        let version = self.model_of(&mut phone).await?;
+        let truth = self.app.live_a_day(&mut phone, number, version, self.clock.now())?;
+        match self.call(&mut phone, &self.front, Phone::check_in).await? {
             Outcome::Answered { verdict: Verdict::Saved, .. } => Ok(truth),
             other => bail!("a phone's upload was not saved: {other:?}"),
         }
+    }
+
+    /// Which of the demo's two models `phone` runs. A new one reads the ledger first, as an app does at its first launch.
+    async fn model_of(&self, phone: &mut Phone<MemoryStorage>) -> Result<u32> {
+        if !phone.knows_an_offer() {
+            self.call(phone, &self.front, Phone::refresh).await?;
+        }
+        let read = |_: &str, hash: &Hash| self.downloads.get(hash).map(|file| file.to_vec());
+        let candidate = phone.candidate().and_then(|it| it.load(read)).map(|it| it.version());
+        let versions = phone.models().into_iter().map(|it| it.version).chain(candidate);
+        Ok(versions.filter(|it| VERSIONS.contains(it)).max().unwrap_or(VERSIONS[0]))
     }
 
     /// Gets any tokens that are due, if uploads need them. False if the account has had them already.
@@ -239,11 +255,16 @@ impl Shared {
         Ok(true)
     }
 
-    /// Checks in, and again after any accident.
-    async fn call(&self, phone: &mut Phone<MemoryStorage>, front: &str) -> Result<Outcome, Refusal> {
+    /// Checks in or refreshes, and again after any accident.
+    async fn call(
+        &self,
+        phone: &mut Phone<MemoryStorage>,
+        front: &str,
+        begin: fn(&mut Phone<MemoryStorage>, u64) -> Result<Step, Refusal>,
+    ) -> Result<Outcome, Refusal> {
         let deadline = Instant::now() + GIVE_UP_AFTER;
         loop {
-            let step = phone.check_in(self.clock.now())?;
+            let step = begin(phone, self.clock.now())?;
             match self.dialer.line(front, TIMEOUT).carry(phone, step).await {
                 Err(why) if why.advice() == Advice::Retry && Instant::now() < deadline => {
                     sleep(RETRY_AFTER).await

@@ -6,6 +6,7 @@ mod chart;
 mod cheat;
 mod crowd;
 mod days;
+mod rollout;
 mod screen;
 mod stage;
 
@@ -127,7 +128,7 @@ async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
     });
     let crowd = crowd.await?;
     done(format!(
-        "The public ledger lists build {}, 2 models and {} jobs",
+        "The public ledger lists build {}, 2 models, a rollout and {} jobs",
         stage.build()?.short(),
         stage.jobs.len()
     ));
@@ -177,7 +178,8 @@ async fn show_numbers(stage: &Stage, crowd: &Crowd, day: Day, truth: &Truth) -> 
         screen::during("releasing", patiently("read the day's release", release)).await
     };
     say!("\n{}\n", chart::overruled(&read("overruled-warnings").await?));
-    say!("{}\n", chart::domains(&read("scam-domains").await?));
+    rollout::tell_verdict(stage, day).await?;
+    say!("\n{}\n", chart::domains(&read("scam-domains").await?));
     aside("Nobody listed these domains. Each phone named one, and never a subdomain or a path.");
     Ok((numbers, hour))
 }
@@ -257,6 +259,7 @@ fn suggest_commands(stage: &Stage) -> Result<()> {
         "release get overruled-warnings",
         "job create examples/jobs/new-model-trial.sql",
         "release get new-model-trial --wait",
+        &format!("rollout show {}", rollout::NAME),
     ] {
         say!("   {tally} {command}");
     }

@@ -13,7 +13,7 @@ use protocol::{Day, Entry, Hash, Job, RunLength, Slot};
 use query::{Schema, rolls};
 use tokio::time::sleep;
 
-use super::app::VERSIONS;
+use super::{app::VERSIONS, rollout};
 use crate::files;
 
 const JOBS: [(&str, &str); 4] = [
@@ -60,7 +60,8 @@ impl Stage {
         let deployment = init(&topology, folder.join("cluster"), options)?;
         let schema = Schema::EXAMPLE.parse()?;
         let compile = |(name, sql)| query::compile(name, sql, &schema, midnight);
-        let jobs = JOBS.map(compile).into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut jobs = JOBS.map(compile).into_iter().collect::<Result<Vec<_>, _>>()?;
+        jobs.extend(rollout::jobs(&schema, midnight)?);
         let stage = Self {
             reader: deployment.api(Role::Reader)?,
             cluster: Cluster::start(deployment, Binaries::current()?)?,
@@ -81,13 +82,11 @@ impl Stage {
     pub async fn publish(&self) -> Result<()> {
         let (publisher, engineer) =
             (self.deployment().api(Role::Publisher)?, self.deployment().api(Role::Engineer)?);
-        for (version, shipped) in VERSIONS.into_iter().zip(1..) {
-            let files = classifier::shipped(shipped).context("a model is missing")?;
-            patiently("publish a model", async || {
-                Ok(publisher.publish_model(version, files.clone()).await?)
-            })
-            .await?;
-        }
+        let files = |shipped| classifier::shipped(shipped).context("a model is missing");
+        let offered = async || Ok(publisher.publish_model(VERSIONS[0], files(1)?).await?);
+        let candidate = async || Ok(publisher.publish_candidate(VERSIONS[1], files(2)?).await?);
+        patiently("publish a model", offered).await?;
+        patiently("publish a candidate", candidate).await?;
         // Ours for measuring go first, or a front would log the usual ones.
         for job in &self.jobs {
             patiently("create a job", async || Ok(engineer.create_job(job).await?)).await?;

@@ -12,7 +12,7 @@ use axum::{
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, ExportQuery, Format, JobReport, PeriodSum, Presented, PresentedSummary, Query, SumQuery,
+    Client, Error, ExportQuery, Format, JobReport, NewRollout, RolloutReport, PeriodSum, Presented, PresentedSummary, Query, SumQuery,
     UnknownShare, VerifiedLog, VerifyingClient, page_start, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
@@ -43,6 +43,11 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
     Ok(Router::new()
         .route("/api/schema", get(schema))
         .route("/api/sql/jobs", post(create))
+        .route("/api/rollouts", post(start_rollout))
+        .route("/api/rollouts/{job}", get(rollout))
+        .route("/api/rollouts/{job}/stages", post(widen_rollout))
+        .route("/api/rollouts/{job}/promote", post(promote_rollout))
+        .route("/api/rollouts/{job}/back", post(roll_back))
         .route("/api/jobs/{job}", get(job))
         .route("/api/jobs/{job}/releases", get(releases))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(release))
@@ -59,7 +64,7 @@ async fn schema(State(reader): State<Arc<Reader>>) -> Result<Json<Schema>, Probl
 
 /// The front compiles the SQL, and could log another job in its place.
 async fn create(State(reader): State<Arc<Reader>>, body: Bytes) -> Result<Json<JobReport>, Problem> {
-    let query: Query = serde_json::from_slice(&body).map_err(|why| Problem::bad_request("bad_json", why))?;
+    let query: Query = parse(&body)?;
     let verify = async {
         let schema = reader.client.schema_for_jobs(reader.schema.as_ref()).await?;
         reader.client.create_sql_job(&query).await?.verified_against(&query, &schema, &reader.trust)
@@ -160,7 +165,40 @@ async fn export(
     Ok(([(CONTENT_TYPE, format.media_type())], table.write(format)))
 }
 
+type AboutRollout = Result<Json<RolloutReport>, Problem>;
+
+async fn rollout(State(reader): State<Arc<Reader>>, Path(name): Path<String>) -> AboutRollout {
+    reader.judged(&name, reader.client.rollout(&name).await).await
+}
+
+async fn start_rollout(State(reader): State<Arc<Reader>>, body: Bytes) -> AboutRollout {
+    let new: NewRollout = parse(&body)?;
+    reader.judged(&new.name, reader.client.start_rollout(&new).await).await
+}
+
+async fn widen_rollout(State(reader): State<Arc<Reader>>, Path(name): Path<String>, body: Bytes) -> AboutRollout {
+    reader.judged(&name, reader.client.widen_rollout(&name, parse(&body)?).await).await
+}
+
+async fn promote_rollout(State(reader): State<Arc<Reader>>, Path(name): Path<String>, body: Bytes) -> AboutRollout {
+    reader.judged(&name, reader.client.promote_rollout(&name, parse(&body)?).await).await
+}
+
+async fn roll_back(State(reader): State<Arc<Reader>>, Path(name): Path<String>) -> AboutRollout {
+    reader.judged(&name, reader.client.roll_back(&name).await).await
+}
+
+fn parse<T: serde::de::DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    serde_json::from_slice(body).map_err(|why| Problem::bad_request("bad_json", why))
+}
+
 impl Reader {
+    /// The pages show no verdict but one that is worked out here.
+    async fn judged(&self, name: &str, served: Result<RolloutReport, Error>) -> AboutRollout {
+        let verify = async { served?.verified(name, &self.verifying().await?).await };
+        verify.await.map(Json).map_err(as_problem)
+    }
+
     async fn verifying(&self) -> Result<VerifyingClient, Error> {
         let client = VerifyingClient::new(self.client.clone(), self.log.clone(), self.endorsers.clone());
         Ok(client.await?.distrusting(self.distrusted.clone()).knowing(self.schema.clone()))

@@ -35,6 +35,7 @@ fn the_demo_tells_its_story_and_ends_by_itself() {
         "Vatican City v3 withheld",
         "counts of 5,000 phones a day, where a real fleet has 40,000,000",
         "warnings that people overruled",
+        "Model 4 is better.",
         "domains behind the warnings",
         "took over",
         "more phones checked in",

@@ -216,7 +216,7 @@ async fn p7_a_stopwatch_cannot_tell_a_phone_with_no_warnings_from_one_with_a_tho
 
 /// The present slot. These phones read the machine's clock while the cluster's stands still, so a test waits for a midnight
 /// that would come in the middle of it.
-fn slot_with_time_left_today() -> Slot {
+pub fn slot_with_time_left_today() -> Slot {
     let now = Clock::system().now();
     let left = Slot::at(now).day().slots().end.time() - now;
     if left < 300 {

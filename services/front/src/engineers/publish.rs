@@ -4,6 +4,7 @@ use std::{fmt::Display, slice, time::Duration};
 
 use axum::{Json, body::Body, extract::State};
 use bytes::Bytes;
+use configuration::Change;
 use ledger_client::{MAX_BLOB_BYTES, MAX_MODEL_FILE_BYTES, Visibility};
 use protocol::{Build, Endorsement, Entry, Hash, MAX_ENTRY_BYTES, Model, decode, encode};
 use tlog::Ed25519;
@@ -68,6 +69,27 @@ pub(super) async fn endorsement(
 }
 
 pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Json<Published>, Problem> {
+    let model = checked_model(&shared, body).await?;
+    if shared.groups.configuration().document.candidates.contains(&model.id()) {
+        let detail = "that version is a candidate; promote its rollout, or choose a new version";
+        return Err(Problem::new(StatusCode::CONFLICT, "version_taken", detail));
+    }
+    shared.log(model).await.map(Json)
+}
+
+pub(super) async fn candidate(State(shared): State<Shared>, body: Body) -> Result<Json<Published>, Problem> {
+    let model = checked_model(&shared, body).await?;
+    // First, so that it is not on offer even for a moment.
+    shared.ledger.change(&Change::HoldModel(model.id())).await.map_err(ledger_down)?;
+    shared.catch_up().await?;
+    if !shared.groups.configuration().document.candidates.contains(&model.id()) {
+        let detail = "that version has been given to all phones; choose a new one";
+        return Err(Problem::new(StatusCode::CONFLICT, "version_taken", detail));
+    }
+    shared.log(model).await.map(Json)
+}
+
+async fn checked_model(shared: &Shared, body: Body) -> Result<Entry, Problem> {
     let model: Model = read_document(body).await?;
     if model.files.is_empty() {
         return Err(Problem::bad_request("bad_model", "a model needs at least one file"));
@@ -90,7 +112,7 @@ pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Js
             return Err(Problem::bad_request("bad_model", detail));
         }
     }
-    shared.log(Entry::Model(model)).await.map(Json)
+    Ok(Entry::Model(model))
 }
 
 impl Shared {

@@ -1,3 +1,5 @@
 //! What is worked out from many releases, with no server.
 
 mod periods;
+mod trials;
+mod verdicts;
