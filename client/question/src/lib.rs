@@ -135,6 +135,7 @@ impl Question {
     pub fn edition(&self) -> u32 {
         match () {
             () if self.has_means() || self.has_units() || !self.beside.is_empty() => 3,
+            () if self.rollout.is_some() || !self.attach.is_empty() => 3,
             () if self.sample.is_some() || self.whole_days => 2,
             () => 1,
         }

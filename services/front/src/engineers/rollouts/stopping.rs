@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use protocol::{Catalog, Hash};
+use protocol::{Catalog, Hash, Slot};
 use question::Stage;
 use tokio::time::sleep;
 use transport::Problem;
@@ -68,7 +68,7 @@ impl Shared {
 
 /// The name of the rollout that phones are joining.
 fn on_offer(catalog: &Catalog) -> Option<String> {
-    let mut jobs = catalog.current_offer()?.layout().jobs();
+    let mut jobs = catalog.current_offer(Slot::at(catalog.position().time()))?.layout().jobs();
     // Few questions need be parsed.
     jobs.find(|it| it.question.contains("\"attach\"") && Stage::of(it).is_some()).map(|it| it.name.clone())
 }
