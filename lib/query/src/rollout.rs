@@ -43,7 +43,9 @@ pub enum RolloutError {
          COUNTIF(action = 'trusted') / COUNT(*) AS overruled FROM warnings"
     )]
     NotRates,
-    #[error("a rollout's rates are per phone, since bounds on rows can cut off more in one arm; leave out `per`")]
+    #[error(
+        "a rollout's rates are per phone, since bounds on rows can cut off more in one arm; leave out `per`"
+    )]
     PerRow,
     #[error("a rollout takes one rate as its aim and up to three as guards, each with a name of its own")]
     Count,
@@ -153,7 +155,15 @@ fn by_arm(job: Job, Stage { candidate, .. }: Stage, aim: &Job, schema: &Schema) 
     let Notes { owner, team, readers, description, .. } = Notes::of(aim);
     Job {
         question: Question { rollout: Some(Rollout { candidate, percent: None }), ..question }.text(),
-        notes: Notes { owner, team, readers, description, schema_size: Some(schema.size()), ..Notes::of(&job) }.text(),
+        notes: Notes {
+            owner,
+            team,
+            readers,
+            description,
+            schema_size: Some(schema.size()),
+            ..Notes::of(&job)
+        }
+        .text(),
         dimensions: vec![Dimension {
             column: ARM.into(),
             domain: Domain::Names(ARMS.map(Into::into).into()),

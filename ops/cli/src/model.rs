@@ -55,7 +55,9 @@ pub struct GoAhead {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Publish { path, version, candidate, go, target } => publish(&path, version, candidate, go, &target).await,
+        Command::Publish { path, version, candidate, go, target } => {
+            publish(&path, version, candidate, go, &target).await
+        }
         Command::Retire { version, folder } => {
             Survey::of(&folder.open()?).await?.retire_model(version).await?;
             say!("Model {version} is retired, and no longer offered.");

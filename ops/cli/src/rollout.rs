@@ -81,7 +81,8 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Start { file, guard, model, percent, higher_is_better, target } => {
-            let (name, sql) = (file.file_stem().unwrap_or_default().to_string_lossy().into(), read_text(&file)?);
+            let (name, sql) =
+                (file.file_stem().unwrap_or_default().to_string_lossy().into(), read_text(&file)?);
             let guards = guard.iter().map(|it| read_text(it)).collect::<Result<_>>()?;
             let new = NewRollout { name, sql, guards, model, percent, higher_is_better };
             announce(&target.client(Role::Engineer)?.start_rollout(&new).await?);
@@ -108,7 +109,10 @@ pub async fn run(command: Command) -> Result<()> {
 
 fn announce(RolloutReport { name, stages, .. }: &RolloutReport) {
     let Some(StageReport { slots, percent, model, rates, .. }) = stages.last() else { return };
-    say!("Logged. From {} UTC, {percent}% of phones take model {model} as they check in.", date(slots.start.time()));
+    say!(
+        "Logged. From {} UTC, {percent}% of phones take model {model} as they check in.",
+        date(slots.start.time())
+    );
     for (at, RateReport { criterion, .. }) in rates.iter().enumerate() {
         let worse = if criterion.higher_is_better { "lower" } else { "higher" };
         say!("It stops if its {} {} is surely {worse}.", role(at), one_line(&criterion.name));
@@ -125,13 +129,16 @@ fn show(RolloutReport { state, summary, stages, .. }: &RolloutReport) {
         RolloutState::Promoted => "was promoted",
     };
     say!("{}\nThe rollout {state}.", one_line(summary));
-    for StageReport { percent, slots, rates, days, .. } in stages.iter().filter(|it| it.slots.start < it.slots.end) {
+    for StageReport { percent, slots, rates, days, .. } in
+        stages.iter().filter(|it| it.slots.start < it.slots.end)
+    {
         say!("\n{percent}% of phones, from {} UTC", date(slots.start.time()));
         let heading = ["RATE", "ROLE", "CONTROL", "CANDIDATE", "DIFFERENCE", "VERDICT", "CAVEATS"];
         say!("{}", table(heading, rates.iter().enumerate().map(rate)));
         if !days.is_empty() {
             let names = rates.iter().map(|it| format!("{} SO FAR", it.criterion.name));
-            let heading = ["DAY", "CHECK-INS"].map(String::from).into_iter().chain(names).chain(["VERDICT".into()]);
+            let heading =
+                ["DAY", "CHECK-INS"].map(String::from).into_iter().chain(names).chain(["VERDICT".into()]);
             say!("\n{}", table(heading, days.iter().map(|it| day(it, rates))));
         }
     }
@@ -153,7 +160,10 @@ fn rate((at, RateReport { criterion, reading }): (usize, &RateReport)) -> Vec<St
     row
 }
 
-fn day(DayReport { slots, verdict, check_ins, differences }: &DayReport, rates: &[RateReport]) -> Vec<String> {
+fn day(
+    DayReport { slots, verdict, check_ins, differences }: &DayReport,
+    rates: &[RateReport],
+) -> Vec<String> {
     let check_ins = check_ins.map(|it| it.map_or("too few".into(), |it| it.to_string())).join(" and ");
     let differences = rates.iter().zip(differences).map(|(rate, difference)| {
         rate.reading.as_ref().zip(*difference).map_or("-".into(), |(reading, it)| reading.between(it))

@@ -54,7 +54,13 @@ impl App {
     }
 
     /// Has the phone with this `number`, which runs this `version`, record what it has seen since its last upload, for one in the hour of `now`.
-    pub fn live_a_day(&self, phone: &mut Phone<MemoryStorage>, number: u32, version: u32, now: u64) -> Result<Truth> {
+    pub fn live_a_day(
+        &self,
+        phone: &mut Phone<MemoryStorage>,
+        number: u32,
+        version: u32,
+        now: u64,
+    ) -> Result<Truth> {
         // A phone is described the same way every day, and its links are new.
         let described = self.guesses.description(&mut SmallRng::seed_from_u64(number.into()));
         let dice = &mut rand::rng();

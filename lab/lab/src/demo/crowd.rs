@@ -18,7 +18,9 @@ use fleet::{
     https::{Call, Dialer, Line, Reply},
 };
 use indicatif::ProgressBar;
-use phone::{Advice, CheckedModel, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Step, Verdict};
+use phone::{
+    Advice, CheckedModel, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Step, Verdict,
+};
 use platform::Clock;
 use protocol::{Hash, Slot};
 use tokio::{sync::Mutex, task::JoinSet, time::sleep};
@@ -75,14 +77,16 @@ impl Crowd {
             let step = phone.refresh(stage.clock.now())?;
             line.carry(&mut phone, step).await?;
             let (mut downloads, mut models) = (BTreeMap::new(), BTreeMap::new());
-            let manifests = Vec::from_iter(phone.models().into_iter().cloned().chain(phone.attached_models()));
+            let manifests =
+                Vec::from_iter(phone.models().into_iter().cloned().chain(phone.attached_models()));
             for hash in manifests.iter().flat_map(|model| model.files.values()) {
                 let reply = line.call(Call::Get(format!("/v1/blobs/{hash}"))).await;
                 downloads.insert(*hash, reply.and_then(Reply::for_phone).context("a download failed")?);
             }
             for version in VERSIONS {
-                let model =
-                    CheckedModel::load(&manifests, version, |_, hash| downloads.get(hash).map(|file| file.to_vec()))?;
+                let model = CheckedModel::load(&manifests, version, |_, hash| {
+                    downloads.get(hash).map(|file| file.to_vec())
+                })?;
                 models.insert(version, Classifier::from_files(model.files())?);
             }
             Ok((phone, models, downloads))

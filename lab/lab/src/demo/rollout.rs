@@ -32,7 +32,10 @@ pub async fn tell_verdict(stage: &Stage, day: Day) -> Result<()> {
     let read = async || {
         let report = stage.reader.rollout(NAME).await?;
         let mut days = report.stages.iter().flat_map(|it| &it.days);
-        ensure!(report.verdict.stops() || days.any(|it| it.slots == day.slots()), "the day's releases are not out");
+        ensure!(
+            report.verdict.stops() || days.any(|it| it.slots == day.slots()),
+            "the day's releases are not out"
+        );
         Ok(report.summary)
     };
     let summary = screen::during("judging", patiently("read the rollout's verdict", read)).await?;

@@ -12,8 +12,8 @@ use axum::{
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, ExportQuery, Format, JobReport, NewRollout, RolloutReport, PeriodSum, Presented, PresentedSummary, Query, SumQuery,
-    UnknownShare, VerifiedLog, VerifyingClient, page_start, summed_by,
+    Client, Error, ExportQuery, Format, JobReport, NewRollout, PeriodSum, Presented, PresentedSummary, Query,
+    RolloutReport, SumQuery, UnknownShare, VerifiedLog, VerifyingClient, page_start, summed_by,
 };
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
 use query::{HeldBack, Schema};
@@ -176,11 +176,19 @@ async fn start_rollout(State(reader): State<Arc<Reader>>, body: Bytes) -> AboutR
     reader.judged(&new.name, reader.client.start_rollout(&new).await).await
 }
 
-async fn widen_rollout(State(reader): State<Arc<Reader>>, Path(name): Path<String>, body: Bytes) -> AboutRollout {
+async fn widen_rollout(
+    State(reader): State<Arc<Reader>>,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> AboutRollout {
     reader.judged(&name, reader.client.widen_rollout(&name, parse(&body)?).await).await
 }
 
-async fn promote_rollout(State(reader): State<Arc<Reader>>, Path(name): Path<String>, body: Bytes) -> AboutRollout {
+async fn promote_rollout(
+    State(reader): State<Arc<Reader>>,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> AboutRollout {
     reader.judged(&name, reader.client.promote_rollout(&name, parse(&body)?).await).await
 }
 

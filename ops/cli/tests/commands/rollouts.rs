@@ -40,7 +40,8 @@ impl Trial {
     async fn before(start: Slot) -> Self {
         let site = Site::empty();
         ClockPlan::starting_now(start.time() - 7200, 1.0).write(site.path("clock.json")).unwrap();
-        let topology = Topology::local(Shape { fronts: 2, relays: 1, ..Shape::default() }, &site.loopback.address());
+        let topology =
+            Topology::local(Shape { fronts: 2, relays: 1, ..Shape::default() }, &site.loopback.address());
         let options = Options { clock_plan: Some(site.path("clock.json")), ..Options::default() };
         let deployment = init(&topology, site.path("tally-local"), options).unwrap();
         let cluster = Cluster::start(deployment.clone(), Binaries::beside(TALLY)).unwrap();
@@ -50,23 +51,31 @@ impl Trial {
             eventually(|| site.run(&format!("model publish weights --version {version} {flag}")));
         }
         for (name, what) in [("trial", OVERRULED), ("guard", MISSED)] {
-            let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1.2, days = 4, threshold = 50) {what}");
+            let sql = format!(
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1.2, days = 4, threshold = 50) {what}"
+            );
             fs::write(site.path(&format!("{name}.sql")), sql).unwrap();
         }
-        let config = Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::default());
-        let relay = Phones { config, https: to_front(&site).0, front: deployment.relays().unwrap().remove(0) };
+        let config =
+            Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::default());
+        let relay =
+            Phones { config, https: to_front(&site).0, front: deployment.relays().unwrap().remove(0) };
         Self { stage: Stage { api: deployment.api(Role::Engineer).unwrap(), cluster, site }, relay }
     }
 
     fn phones(&self, count: usize) -> Vec<Phone<MemoryStorage>> {
-        Vec::from_iter((0..count).map(|_| Phone::open(self.relay.config.clone(), MemoryStorage::default()).unwrap()))
+        Vec::from_iter(
+            (0..count).map(|_| Phone::open(self.relay.config.clone(), MemoryStorage::default()).unwrap()),
+        )
     }
 
     /// Moves to `slot`, and waits until the relay offers so many models, and the last stage or none. It keeps any offer for a minute,
     /// so the ledger has the hour before in which to settle on one.
     async fn until_offered(&self, slot: Slot, models: usize, has_stage: bool) {
         let last: Hash = self.shown().stages.last().unwrap().job;
-        let is_wanted = |it: &Offer| it.models.len() == models && it.jobs.contains(&last) == has_stage && it.slots.contains(slot);
+        let is_wanted = |it: &Offer| {
+            it.models.len() == models && it.jobs.contains(&last) == has_stage && it.slots.contains(slot)
+        };
         self.stage.advance_to(Slot(slot.0 - 1)).await;
         persist(async || is_wanted(&self.stage.offer().await).then_some(()).ok_or("it is not planned")).await;
         self.stage.advance_to(slot).await;
@@ -87,7 +96,9 @@ impl Trial {
                     let send = async |it: phone::Request| self.relay.send(&it.path, it.body).await.ok();
                     phone.resume(join_all(requests.into_iter().map(send)).await)
                 }
-                Ok(Step::Done(outcome)) => break assert!(matches!(outcome, Outcome::Answered { verdict: Receipt::Saved, .. })),
+                Ok(Step::Done(outcome)) => {
+                    break assert!(matches!(outcome, Outcome::Answered { verdict: Receipt::Saved, .. }));
+                }
                 Err(refusal) => {
                     assert!(Instant::now() < deadline, "{refusal}");
                     sleep(Duration::from_millis(100)).await;
@@ -97,7 +108,10 @@ impl Trial {
         }
         let offered = phone.models().last().unwrap().version;
         let Some(attached) = phone.attached_models().pop() else { return offered };
-        let file = persist(async || self.relay.send(&format!("/v1/blobs/{}", attached.files["weights"]), None).await).await;
+        let file = persist(async || {
+            self.relay.send(&format!("/v1/blobs/{}", attached.files["weights"]), None).await
+        })
+        .await;
         phone.candidate().unwrap().load(|_, _| Some(file.to_vec())).map_or(offered, |it| it.version())
     }
 
@@ -110,7 +124,13 @@ impl Trial {
     }
 
     /// Each phone has a warning, which it overrules if it runs model 1, and a report, of a scam that it missed if it runs the model `missing`.
-    async fn live(&self, phones: &mut [Phone<MemoryStorage>], versions: &[u32], missing: u32, slot: Slot) -> Vec<u32> {
+    async fn live(
+        &self,
+        phones: &mut [Phone<MemoryStorage>],
+        versions: &[u32],
+        missing: u32,
+        slot: Slot,
+    ) -> Vec<u32> {
         self.until_offered(slot, 1, true).await;
         for (phone, version) in phones.iter_mut().zip(versions) {
             let action = if *version == 1 { Action::Trusted } else { Action::Blocked };
@@ -131,7 +151,7 @@ async fn a_team_gives_a_model_to_a_tenth_and_then_half_of_phones_and_promotes_it
     let trial = Trial::before(START).await;
     let Trial { stage: stage @ Stage { site, .. }, .. } = &trial;
     let [ours, theirs] = [("ours", 90), ("theirs", 5)].map(|(team, quota)| {
-        eventually(|| site.run(&format!("team create {team} --quota {quota}")));
+        eventually(|| site.run(&format!("team set {team} --quota {quota}")));
         format!("--token {}", site.ok(&format!("token create {team} --role engineer --team {team}")).trim())
     });
     let start = |rest: &str| format!("rollout start trial.sql --guard guard.sql {rest}");
@@ -142,13 +162,20 @@ async fn a_team_gives_a_model_to_a_tenth_and_then_half_of_phones_and_promotes_it
     assert_eq!(stage.api.jobs().await.unwrap(), [], "a refusal leaves nothing behind");
     site.fails("model publish weights --version 3", "is a candidate");
     for _ in 0..2 {
-        assert!(site.ok(&start(&format!("--model 2 --percent 10 {ours}"))).contains("From 2030-01-01 00:00 UTC, 10%"));
+        assert!(
+            site.ok(&start(&format!("--model 2 --percent 10 {ours}")))
+                .contains("From 2030-01-01 00:00 UTC, 10%")
+        );
     }
     for command in ["back trial", "widen trial --percent 50", "promote trial --force"] {
         site.fails(&format!("rollout {command} {theirs}"), "belongs to team ours");
     }
     site.fails(&format!("rollout promote trial {ours}"), "its verdict is undecided");
-    fs::write(site.path("second.sql"), fs::read_to_string(site.path("trial.sql")).unwrap().replace("1.2", "0.1")).unwrap();
+    fs::write(
+        site.path("second.sql"),
+        fs::read_to_string(site.path("trial.sql")).unwrap().replace("1.2", "0.1"),
+    )
+    .unwrap();
     site.fails(&format!("rollout start second.sql --model 3 {ours}"), "one rollout at a time");
     site.fails(&format!("job amend trial.sql {ours}"), "cannot share a name");
     site.ok("model publish weights --version 99 --candidate");
@@ -169,10 +196,17 @@ async fn a_team_gives_a_model_to_a_tenth_and_then_half_of_phones_and_promotes_it
     crate::lacks::settle(stage, START.plus(72), &["trial", "trial.overruled", "trial.missed"]).await;
     let report = trial.shown();
     assert_eq!(report, stage.api.rollout("trial").await.unwrap());
-    assert_eq!(Vec::from_iter(report.stages.iter().map(|it| (it.percent, it.days.len()))), [(10, 1), (50, 2)]);
+    assert_eq!(
+        Vec::from_iter(report.stages.iter().map(|it| (it.percent, it.days.len()))),
+        [(10, 1), (50, 2)]
+    );
     assert_eq!(report.verdict, Verdict::Better, "{report:?}");
     let table = site.ok("rollout show trial");
-    assert!(table.contains("Model 2 is better. On 50% of phones, overruled is") && has_row(&table, "missed guard"), "{table}");
+    assert!(
+        table.contains("Model 2 is better. On 50% of phones, overruled is")
+            && has_row(&table, "missed guard"),
+        "{table}"
+    );
     assert!(site.ok("job show trial").contains("50% of phones run the model"));
 
     let mut door = site.start(&format!("console {ours}"));
@@ -199,7 +233,10 @@ async fn a_worse_guard_stops_a_rollout_by_itself_though_a_front_is_down() {
     ClockPlan::starting_now(START.plus(50).time(), 1.0).write(site.path("clock.json")).unwrap();
     let is_stopped = |it: &RolloutReport| it.state == RolloutState::RolledBack;
     let report = persist(async || api.rollout("trial").await.ok().filter(is_stopped).ok_or("it runs")).await;
-    assert!(report.summary.contains("worse, which stops the rollout. On 50% of phones, missed is"), "{report:?}");
+    assert!(
+        report.summary.contains("worse, which stops the rollout. On 50% of phones, missed is"),
+        "{report:?}"
+    );
     front.start().unwrap();
     trial.until_offered(START.plus(52), 1, false).await;
     assert_eq!(trial.all_check_in(&mut phones[..60], START.plus(52)).await, [1; 60]);

@@ -72,7 +72,9 @@ pub(super) async fn start(
         None => shared.log_together(jobs, neighbours, &caller).await?,
         // The day may have turned since the first try.
         Some(_) if jobs.iter().all(|job| neighbours.jobs.iter().any(|it| asks_the_same(it, job))) => {}
-        Some(_) => return Err(refusal("a rollout of that name is under way; widen it, or take it back first")),
+        Some(_) => {
+            return Err(refusal("a rollout of that name is under way; widen it, or take it back first"));
+        }
     }
     shared.show_to(&caller, name).await
 }
@@ -160,12 +162,15 @@ fn first_jobs(
     let request = Request { name: &name, sql: &sql, higher_is_better: &higher_is_better, model, stage };
     let jobs = rollout::jobs(&request, schema, neighbours.next_midnight()).map_err(|why| match why {
         RolloutError::Sql(0, why) => Problem::bad_request("bad_sql", why.render(&name, &sql[0])),
-        RolloutError::Sql(at, why) => Problem::bad_request("bad_sql", why.render(&format!("guard {at}"), &sql[at])),
+        RolloutError::Sql(at, why) => {
+            Problem::bad_request("bad_sql", why.render(&format!("guard {at}"), &sql[at]))
+        }
         other => bad_rollout(other),
     })?;
     let complete = |job: Job| {
         // A request that failed half way may have left one that measures a rate.
-        let is_left_over = |it: &Arc<CheckedJob>| it.name == job.name && neighbours.to_amend(&it.name).is_ok();
+        let is_left_over =
+            |it: &Arc<CheckedJob>| it.name == job.name && neighbours.to_amend(&it.name).is_ok();
         let amend = Stage::of(&job).is_none() && neighbours.jobs.iter().any(is_left_over);
         as_new(query::with_least_schema(job, schema, &neighbours.earlier_schemas), amend, neighbours, caller)
     };
@@ -195,13 +200,16 @@ impl Shared {
             let last = *series.jobs.last().filter(|it| it.job.name == name).ok_or_else(missing)?;
             let stage = Stage::of(&last.job).ok_or_else(missing)?;
             let is_its = |job: &Job| Rollout::of(job).is_some_and(|it| it.candidate == stage.candidate);
-            let before = |job: &Job| series.jobs.iter().copied().find(|it| Some(it.job.id()) == Notes::of(job).amends);
+            let before =
+                |job: &Job| series.jobs.iter().copied().find(|it| Some(it.job.id()) == Notes::of(job).amends);
             let stages = std::iter::successors(Some(last), |it| before(&it.job).filter(|it| is_its(&it.job)));
             let stages = Vec::from_iter(Vec::from_iter(stages).into_iter().rev());
-            let rates = rates_of(&last.job).into_iter().filter_map(|it| Series::find(catalog, &it, |_| false));
+            let rates =
+                rates_of(&last.job).into_iter().filter_map(|it| Series::find(catalog, &it, |_| false));
             let rates = Vec::from_iter(rates.flat_map(|it| it.jobs).filter(|it| is_its(&it.job)));
             let all = self.summaries(catalog, stages.iter().chain(&rates).copied());
-            let (config, states) = (self.groups.configuration(), Vec::from_iter(all.iter().map(|it| it.state)));
+            let (config, states) =
+                (self.groups.configuration(), Vec::from_iter(all.iter().map(|it| it.state)));
             let state = match states[stages.len() - 1] {
                 _ if config.retired.contains(&stage.candidate) => RolloutState::RolledBack,
                 _ if !config.document.candidates.contains(&stage.candidate) => RolloutState::Promoted,

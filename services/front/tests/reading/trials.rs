@@ -76,13 +76,18 @@ pub struct Prepared {
 
 impl question::Row for &Row {
     fn get(&self, column: &str) -> Option<&Value> {
-        ["action", "warned", "score", "warnings_seen"].iter().position(|it| *it == column).map(|at| &self.0[at])
+        ["action", "warned", "score", "warnings_seen"]
+            .iter()
+            .position(|it| *it == column)
+            .map(|at| &self.0[at])
     }
 }
 
 /// Each of `rates` is the options after epsilon, and what is selected.
 pub fn compiled(rates: &[(&str, &str)], percent: u8) -> Result<Vec<CheckedJob>, RolloutError> {
-    let sql = |(options, what): &(_, _)| format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) {what}");
+    let sql = |(options, what): &(_, _)| {
+        format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) {what}")
+    };
     let (sql, stage) = (Vec::from_iter(rates.iter().map(sql)), Stage { candidate: Hash::default(), percent });
     let request = Request { name: "trial", sql: &sql, higher_is_better: &[], model: 2, stage };
     let jobs = jobs(&request, &Schema::EXAMPLE.parse().unwrap(), START)?;
@@ -93,14 +98,21 @@ pub fn compiled(rates: &[(&str, &str)], percent: u8) -> Result<Vec<CheckedJob>, 
 fn counted(job: &CheckedJob, rows: u32, hits: u32) -> BTreeMap<Vec<u64>, f64> {
     let row = |is_hit: bool| {
         let name = |hit: &str, miss: &str| Value::Name(if is_hit { hit } else { miss }.into());
-        Row([name("trusted", "none"), name("no", "yes"), Value::Integer(6 - i64::from(is_hit)), Value::Integer(rows.into())])
+        Row([
+            name("trusted", "none"),
+            name("no", "yes"),
+            Value::Integer(6 - i64::from(is_hit)),
+            Value::Integer(rows.into()),
+        ])
     };
     let question = job.question.parse::<Question>().unwrap().for_counting(job);
-    let table = Vec::from_iter((0..if question.from == CHECK_INS { 1 } else { rows }).map(|at| row(at < hits)));
+    let table =
+        Vec::from_iter((0..if question.from == CHECK_INS { 1 } else { rows }).map(|at| row(at < hits)));
     let (touched, mut sent) = (question.touched(job, table.iter(), &()), BTreeMap::new());
     for coin in (0..COINS).map(|at| u64::MAX / COINS * at + u64::MAX / COINS / 2) {
         for cell in question.choose(job, touched.clone(), || coin) {
-            let counts = cell.counts.iter().zip(&job.counters).map(|(count, it)| u64::from(*count).min(it.cap.into()));
+            let counts =
+                cell.counts.iter().zip(&job.counters).map(|(count, it)| u64::from(*count).min(it.cap.into()));
             *sent.entry([1].into_iter().chain(counts).collect()).or_default() += 1.0 / COINS as f64;
         }
     }
@@ -111,9 +123,11 @@ fn counted(job: &CheckedJob, rows: u32, hits: u32) -> BTreeMap<Vec<u64>, f64> {
 fn answers(days: &[Vec<BTreeMap<Vec<u64>, f64>>], (_, chance, mean): Class, rate: f64) -> Answers {
     let (mut all, mut of_hits) = (BTreeMap::<_, f64>::new(), vec![1.0]);
     for (rows, by_hits) in days.iter().enumerate() {
-        let of_rows = if rows == 0 { 1.0 - chance } else { chance / mean * (1.0 - 1.0 / mean).powi(rows as i32 - 1) };
+        let of_rows =
+            if rows == 0 { 1.0 - chance } else { chance / mean * (1.0 - 1.0 / mean).powi(rows as i32 - 1) };
         for (sent, weight) in by_hits.iter().zip(&of_hits) {
-            sent.iter().for_each(|(counts, it)| *all.entry(counts.clone()).or_default() += of_rows * weight * it);
+            sent.iter()
+                .for_each(|(counts, it)| *all.entry(counts.clone()).or_default() += of_rows * weight * it);
         }
         let padded = [&[0.0][..], &of_hits, &[0.0]].concat();
         of_hits = padded.windows(2).map(|it| it[0] * rate + it[1] * (1.0 - rate)).collect();
@@ -136,10 +150,15 @@ impl Trial {
     pub fn prepare(self) -> Prepared {
         let jobs = compiled(&RATES.map(|it| ("", it)), self.percent).unwrap();
         let of_job = |(at, job): (usize, &CheckedJob)| {
-            let days = Vec::from_iter((0..=MOST_ROWS).map(|rows| Vec::from_iter((0..=rows).map(|hits| counted(job, rows, hits)))));
+            let days = Vec::from_iter(
+                (0..=MOST_ROWS).map(|rows| Vec::from_iter((0..=rows).map(|hits| counted(job, rows, hits)))),
+            );
             [RATE, RATE + self.changes.get(at).unwrap_or(&0.0)].map(|rate| {
-                let habits = if self.has_habits { vec![(rate, 1.0), (1.0 - rate, 0.0)] } else { vec![(1.0, rate)] };
-                let of_class = |class: &Class| habits.iter().map(|(share, rate)| (*share, answers(&days, *class, *rate))).collect();
+                let habits =
+                    if self.has_habits { vec![(rate, 1.0), (1.0 - rate, 0.0)] } else { vec![(1.0, rate)] };
+                let of_class = |class: &Class| {
+                    habits.iter().map(|(share, rate)| (*share, answers(&days, *class, *rate))).collect()
+                };
                 self.classes.iter().map(of_class).collect()
             })
         };
@@ -150,27 +169,45 @@ impl Trial {
 impl Prepared {
     /// The releases of one trial, each labelled in the `context` for its job's place and its day.
     pub fn releases(&self, seed: u64, context: impl Fn(usize, u32) -> Context) -> Evidence<&CheckedJob> {
-        let (Trial { phones, percent, classes, survivors, days, .. }, dice) = (self.trial, &mut ChaCha8Rng::seed_from_u64(seed));
+        let (Trial { phones, percent, classes, survivors, days, .. }, dice) =
+            (self.trial, &mut ChaCha8Rng::seed_from_u64(seed));
         let (mut noise, share) = (privacy::Noise::from_seed(dice.random()), f64::from(percent) / 100.0);
-        let of_class = |class: &Class| split((phones as f64 * class.0) as u64, [1.0 - share, share * survivors].into_iter(), dice);
+        let of_class = |class: &Class| {
+            split((phones as f64 * class.0) as u64, [1.0 - share, share * survivors].into_iter(), dice)
+        };
         let (sizes, mut evidence) = (Vec::from_iter(classes.iter().map(of_class)), Evidence::new());
         for (at, (job, answers)) in self.jobs.iter().zip(&self.answers).enumerate() {
             let is_stage = at + 1 == self.jobs.len();
             let arms = [0, 1].map(|arm| {
                 let mut kinds = Vec::new();
                 for (sizes, habits) in sizes.iter().zip(&answers[arm]) {
-                    kinds.extend(split(sizes[arm], habits.iter().map(|it| it.0), dice).into_iter().zip(habits.iter().map(|it| &it.1)));
+                    kinds.extend(
+                        split(sizes[arm], habits.iter().map(|it| it.0), dice)
+                            .into_iter()
+                            .zip(habits.iter().map(|it| &it.1)),
+                    );
                 }
                 kinds
             });
             let release = |day: u32| {
                 let slots = Slots::starting(START.plus(24 * day), 24);
                 // Phones join on the first day, and have no rows from their arm yet.
-                let rows = (0..).zip(&arms).filter(|_| is_stage || day > 0).filter_map(|(arm, kinds): (u64, _)| {
-                    let values = job.scheduled(slots)?.calibration.release(&totals(job, kinds, dice), &mut noise)?;
-                    Some(protocol::Row { cohort: arm.into(), values })
-                });
-                (job, labelled(job, Release { salt: Hash::default(), job: job.id(), slots, rows: rows.collect() }, context(at, day)))
+                let rows =
+                    (0..).zip(&arms).filter(|_| is_stage || day > 0).filter_map(|(arm, kinds): (u64, _)| {
+                        let values = job
+                            .scheduled(slots)?
+                            .calibration
+                            .release(&totals(job, kinds, dice), &mut noise)?;
+                        Some(protocol::Row { cohort: arm.into(), values })
+                    });
+                (
+                    job,
+                    labelled(
+                        job,
+                        Release { salt: Hash::default(), job: job.id(), slots, rows: rows.collect() },
+                        context(at, day),
+                    ),
+                )
             };
             let series = if is_stage { job.id().to_string() } else { job.name.clone() };
             evidence.insert(series, ((0..days).map(release).collect(), Vec::new()));
@@ -187,7 +224,9 @@ impl Prepared {
 fn totals(job: &CheckedJob, kinds: &[(u64, &Answers)], dice: &mut ChaCha8Rng) -> Vec<u64> {
     let mut totals = vec![0; job.columns()];
     for (phones, answers) in kinds {
-        for (phones, (counts, _)) in split(*phones, answers.iter().map(|it| it.1), dice).into_iter().zip(*answers) {
+        for (phones, (counts, _)) in
+            split(*phones, answers.iter().map(|it| it.1), dice).into_iter().zip(*answers)
+        {
             totals.iter_mut().zip(counts).for_each(|(total, count)| *total += phones * count);
         }
     }

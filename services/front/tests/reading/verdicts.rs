@@ -91,7 +91,11 @@ fn a_verdict_has_the_estimates_and_marks_of_its_sums() {
     let sum = front::api::sum(&releases, &[], None, Default::default()).unwrap();
     let aim = stage.rates[0].reading.as_ref().unwrap();
     assert_eq!(aim.arms.map(Some), [0, 1].map(|arm| sum.rows[arm].measures[0]));
-    assert!(aim.caveats == sum.caveats && aim.caveats.contains(&Caveat::Unverified) && aim.lacks.contains(&Lack::Hours));
+    assert!(
+        aim.caveats == sum.caveats
+            && aim.caveats.contains(&Caveat::Unverified)
+            && aim.lacks.contains(&Lack::Hours)
+    );
 
     let outgrown = Caveat::Outgrown { column: "score".into(), from: 5, to: 9 };
     assert_eq!(verdicts(&prepared.judge(&with(2, outgrown))), [Undecided, Better, Undecided, Undecided]);
@@ -100,7 +104,8 @@ fn a_verdict_has_the_estimates_and_marks_of_its_sums() {
     let (job, last) = evidence.get_mut("trial.missed").unwrap().0.pop().unwrap();
     for (standing, days) in [(ReleaseStanding::Pending, 3), (ReleaseStanding::Lost, 4)] {
         let (slots, share) = (last.slots, privacy::Fraction::ONE);
-        evidence.get_mut("trial.missed").unwrap().1 = vec![ReleaseSummary { job: job.id(), slots, share, standing, hours_missed: 0 }];
+        evidence.get_mut("trial.missed").unwrap().1 =
+            vec![ReleaseSummary { job: job.id(), slots, share, standing, hours_missed: 0 }];
         assert_eq!(prepared.judge(&evidence).days.len(), days);
     }
     let guard = prepared.judge(&evidence).rates.remove(1).reading.unwrap();
@@ -125,12 +130,21 @@ fn only_up_to_four_rates_with_daily_releases_can_judge() {
     ] {
         assert!(matches!(compiled(&[("", what)], 1), Err(RolloutError::NotRates)), "{what}");
     }
-    for options in [", days = 1", ", days = 29", ", releases = '6h'", ", renew = TRUE", ", start = '2030-01-01T05:00:00Z'"] {
+    for options in [
+        ", days = 1",
+        ", days = 29",
+        ", releases = '6h'",
+        ", renew = TRUE",
+        ", start = '2030-01-01T05:00:00Z'",
+    ] {
         assert!(matches!(compiled(&[(options, aim)], 1), Err(RolloutError::Schedule)), "{options}");
     }
     assert!(matches!(compiled(&[("", aim), (", days = 7", guard)], 1), Err(RolloutError::Schedule)));
     assert!(matches!(compiled(&[("", aim), ("", aim)], 1), Err(RolloutError::Count)));
-    assert!(matches!(compiled(&[two, guard, RATES[2], RATES[3]].map(|it| ("", it)), 1), Err(RolloutError::Count)));
+    assert!(matches!(
+        compiled(&[two, guard, RATES[2], RATES[3]].map(|it| ("", it)), 1),
+        Err(RolloutError::Count)
+    ));
     assert!(matches!(compiled(&[("", aim), ("", "x FROM y")], 1), Err(RolloutError::Sql(1, _))));
     assert!(matches!(compiled(&[(", max_groups_contributed = 1", aim)], 1), Err(RolloutError::Sql(0, _))));
     assert!(matches!(compiled(&[(", per = 'row'", aim)], 1), Err(RolloutError::PerRow)));

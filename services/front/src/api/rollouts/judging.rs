@@ -43,9 +43,12 @@ impl StageReport {
     ) -> Option<Self> {
         let (stage, Criteria { model, rates }) = Stage::of(job).zip(Notes::of(job).rollout)?;
         let slots = cut(job.slots, until);
-        let measured = Vec::from_iter(rates.iter().map(|it| Measured::of(stage, slots, evidence.get(&it.job))));
-        let rates = Vec::from_iter(rates.into_iter().map(|criterion| RateReport { criterion, reading: None }));
-        let mut report = Self { job: job.id(), model, percent: stage.percent, slots, rates, days: Vec::new() };
+        let measured =
+            Vec::from_iter(rates.iter().map(|it| Measured::of(stage, slots, evidence.get(&it.job))));
+        let rates =
+            Vec::from_iter(rates.into_iter().map(|criterion| RateReport { criterion, reading: None }));
+        let mut report =
+            Self { job: job.id(), model, percent: stage.percent, slots, rates, days: Vec::new() };
         let sizes = evidence.get(&job.id().to_string()).map_or(&[][..], |it| &it.0);
         let is_out = |day: &Slots| evidence.values().flat_map(|it| &it.0).any(|it| it.1.slots == *day);
         for day in slots.iter().step_by(24).map(|it| Slots::starting(it, 24)).filter(is_out) {
@@ -70,7 +73,8 @@ impl StageReport {
             rate.reading = measured.read(&rate.criterion, at > 0, day.end);
         }
         let check_ins = [0, 1].map(|number| {
-            let (value, noise) = (arm(sizes?, number)?.estimates[0].value, sizes?.columns[0].standard_deviation);
+            let (value, noise) =
+                (arm(sizes?, number)?.estimates[0].value, sizes?.columns[0].standard_deviation);
             Some(Total { value: value as f64, variance: noise.powi(2), cap: 1.0 })
         });
         let readings = Vec::from_iter(next.rates.iter().map(|it| it.reading.as_ref()));
@@ -79,7 +83,9 @@ impl StageReport {
                 Verdict::Unbalanced
             }
             all if all.iter().flatten().any(|it| it.verdict == Verdict::Worse) => Verdict::Worse,
-            all @ [Some(aim), ..] if all.iter().all(|it| it.is_some_and(|it| !it.may_mislead())) => aim.verdict,
+            all @ [Some(aim), ..] if all.iter().all(|it| it.is_some_and(|it| !it.may_mislead())) => {
+                aim.verdict
+            }
             _ => Verdict::Undecided,
         };
         let differences = readings.iter().map(|it| it.map(|it| it.difference)).collect();
@@ -94,7 +100,10 @@ impl Reading {
     pub(super) fn may_mislead(&self) -> bool {
         use Caveat::{InflatedUploads, MayBeMiscompiled, MayHoldBack, Outgrown};
         self.lacks.contains(&Lack::Events)
-            || self.caveats.iter().any(|it| matches!(it, InflatedUploads | MayBeMiscompiled | MayHoldBack | Outgrown { .. }))
+            || self
+                .caveats
+                .iter()
+                .any(|it| matches!(it, InflatedUploads | MayBeMiscompiled | MayHoldBack | Outgrown { .. }))
     }
 }
 
@@ -104,13 +113,18 @@ impl<'a> Measured<'a> {
         slots: Slots,
         series: Option<&'a (Vec<(Job, ReleaseReport)>, Vec<ReleaseSummary>)>,
     ) -> Self {
-        let (from, (out, not_out)) = (slots.start.plus(24), series.map_or((&[][..], &[][..]), |it| (&it.0, &it.1)));
+        let (from, (out, not_out)) =
+            (slots.start.plus(24), series.map_or((&[][..], &[][..]), |it| (&it.0, &it.1)));
         let is_of_use = |(job, release): &(&CheckedJob, &ReleaseReport)| {
             release.slots.start >= from
                 && arm(release, 0).and(arm(release, 1)).is_some()
                 && job.question.parse().is_ok_and(|it| stage.is_judged_by(job, &it))
         };
-        Self { releases: out.iter().map(|(job, it)| (job.borrow(), it)).filter(is_of_use).collect(), not_out, from }
+        Self {
+            releases: out.iter().map(|(job, it)| (job.borrow(), it)).filter(is_of_use).collect(),
+            not_out,
+            from,
+        }
     }
 
     /// Over the days up to `end`.

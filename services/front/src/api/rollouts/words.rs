@@ -21,11 +21,16 @@ pub(super) fn summary(deciding: Option<&StageReport>) -> String {
         (Verdict::Worse, _) => format!("Model {model} is worse, which stops the rollout."),
         (Verdict::Undecided, None) => format!("No verdict on model {model} yet."),
         (Verdict::Undecided, Some(RateReport { criterion, reading })) => {
-            let why = if reading.is_some() { "has a caveat that may mislead" } else { "is not measured in both arms" };
+            let why = if reading.is_some() {
+                "has a caveat that may mislead"
+            } else {
+                "is not measured in both arms"
+            };
             format!("No verdict on model {model} while {} {why}.", criterion.name)
         }
     };
-    let Some(RateReport { criterion, reading: Some(reading) }) = rates.iter().find(is_worse).or(rates.first())
+    let Some(RateReport { criterion, reading: Some(reading) }) =
+        rates.iter().find(is_worse).or(rates.first())
     else {
         return verdict;
     };

@@ -11,17 +11,25 @@ use super::{Neighbours, Shared, refusal};
 
 impl Shared {
     /// Refuses `job` if it would take the name of a rollout's job, or be one that could not be judged or taken back.
-    pub(in crate::engineers) fn check_rollout(&self, job: &CheckedJob, neighbours: &Neighbours) -> Result<(), Problem> {
+    pub(in crate::engineers) fn check_rollout(
+        &self,
+        job: &CheckedJob,
+        neighbours: &Neighbours,
+    ) -> Result<(), Problem> {
         let part = |job: &Job| Rollout::of(job).map(|it| (it.candidate, it.percent.is_some()));
         let live = || neighbours.jobs.iter().filter(|it| neighbours.amended.lasts_until(it, neighbours.now));
         if live().any(|it| it.name == job.name && part(it) != part(job)) {
-            return Err(refusal("a rollout cannot share a name with another job; end that one first, or choose another name"));
+            return Err(refusal(
+                "a rollout cannot share a name with another job; end that one first, or choose another name",
+            ));
         }
         let Some((candidate, is_stage)) = part(job) else { return Ok(()) };
         let version = self.read(|catalog| self.check_candidate(catalog, &candidate))?;
         let described = question::Value::Integer(version.into());
         if (neighbours.schema)().and_then(|it| it.may_describe("model_version", &described)) == Some(false) {
-            return Err(refusal("apps would pass over this model, since the schema's model_version cannot hold its version"));
+            return Err(refusal(
+                "apps would pass over this model, since the schema's model_version cannot hold its version",
+            ));
         }
         if !has_a_stages_schedule(job) {
             return Err(refusal(&query::rollout::RolloutError::Schedule.to_string()));
@@ -38,10 +46,14 @@ impl Shared {
             })
         };
         let is_sound = Stage::of(job).and(rollout).is_some_and(|it| {
-            it.model == version && (1..=MAX_RATES).contains(&it.rates.len()) && it.rates.iter().all(|it| is_measured(&it.job))
+            it.model == version
+                && (1..=MAX_RATES).contains(&it.rates.len())
+                && it.rates.iter().all(|it| is_measured(&it.job))
         });
         if !is_sound {
-            return Err(refusal("a stage names its candidate's version, and its team's jobs that measure its rates; `tally rollout start` logs them all"));
+            return Err(refusal(
+                "a stage names its candidate's version, and its team's jobs that measure its rates; `tally rollout start` logs them all",
+            ));
         }
         let is_rival = |it: &&Arc<CheckedJob>| {
             it.name != job.name && neighbours.amended.slots(it).overlaps(job.slots) && Stage::of(it).is_some()
@@ -60,7 +72,9 @@ impl Shared {
         let (_, model) = models.find(|(it, _)| *it == id && is_held(id)).ok_or_else(no_candidate)?;
         match newest {
             Some(newest) if newest < model.version => Ok(model.version),
-            _ => Err(refusal("phones must have a model to compare it with, and its version must be above theirs")),
+            _ => Err(refusal(
+                "phones must have a model to compare it with, and its version must be above theirs",
+            )),
         }
     }
 }

@@ -45,7 +45,8 @@ impl Shared {
             (size != seen.log_size).then(|| (size, on_offer(catalog)))
         };
         let Some((log_size, name)) = self.mirror.read(look).flatten() else { return Ok(true) };
-        if let Some(rollout) = name.map(|it| self.rollout(&it)).transpose()?.filter(|it| !it.live.is_empty()) {
+        if let Some(rollout) = name.map(|it| self.rollout(&it)).transpose()?.filter(|it| !it.live.is_empty())
+        {
             let judged = Some((rollout.last().id(), rollout.releases));
             if rollout.state == RolloutState::Promoted {
                 // The front that promoted it may have failed half way.
@@ -54,7 +55,11 @@ impl Shared {
                 match self.judge(&rollout).await? {
                     (report, _) if report.verdict.stops() => {
                         self.end(rollout).await?;
-                        tracing::warn!(name = report.name, verdict = report.verdict.code(), "stopped a rollout");
+                        tracing::warn!(
+                            name = report.name,
+                            verdict = report.verdict.code(),
+                            "stopped a rollout"
+                        );
                     }
                     (_, true) => return Ok(false),
                     (_, false) => seen.judged = judged,
