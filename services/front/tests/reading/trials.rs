@@ -37,6 +37,8 @@ pub const RETURNING: &[Class] = &[(0.98, 0.0102, 1.5), (0.02, 0.5, 3.0)];
 
 /// The counts that a phone may send in a day, `uploads` first, each with its chance.
 type Answers = Vec<(Vec<u64>, f64)>;
+/// The share of a class that has each habit, and its answers.
+type Habits = Vec<(f64, Answers)>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Trial {
@@ -70,8 +72,8 @@ pub struct Prepared {
     trial: Trial,
     /// The stage is the last.
     pub jobs: Vec<CheckedJob>,
-    /// By job, arm and class: the share that has each habit, and its answers.
-    answers: Vec<[Vec<Vec<(f64, Answers)>>; 2]>,
+    /// By job, arm and class.
+    answers: Vec<[Vec<Habits>; 2]>,
 }
 
 impl question::Row for &Row {

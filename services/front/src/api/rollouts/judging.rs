@@ -14,7 +14,8 @@ use super::{DayReport, RateReport, Reading, StageReport, cut};
 use crate::api::{LabelledRow, Lack, ReleaseReport, ReleaseSummary, Selection, sum};
 
 /// For each of a stage's [sources](StageReport::sources), the releases that are out, each with its job, and the others.
-pub type Evidence<Job> = BTreeMap<String, (Vec<(Job, ReleaseReport)>, Vec<ReleaseSummary>)>;
+pub type Evidence<Job> = BTreeMap<String, Series<Job>>;
+type Series<Job> = (Vec<(Job, ReleaseReport)>, Vec<ReleaseSummary>);
 
 /// What measures one rate in both arms.
 struct Measured<'a> {
@@ -108,11 +109,7 @@ impl Reading {
 }
 
 impl<'a> Measured<'a> {
-    fn of<Job: Borrow<CheckedJob>>(
-        stage: Stage,
-        slots: Slots,
-        series: Option<&'a (Vec<(Job, ReleaseReport)>, Vec<ReleaseSummary>)>,
-    ) -> Self {
+    fn of<Job: Borrow<CheckedJob>>(stage: Stage, slots: Slots, series: Option<&'a Series<Job>>) -> Self {
         let (from, (out, not_out)) =
             (slots.start.plus(24), series.map_or((&[][..], &[][..]), |it| (&it.0, &it.1)));
         let is_of_use = |(job, release): &(&CheckedJob, &ReleaseReport)| {
