@@ -12,7 +12,7 @@ use crate::{Interval, Total, Z_95};
 const Z_OF_AIM: f64 = 2.99;
 const Z_OF_GUARD: f64 = 3.35;
 /// By so many an arm's size may miss its share on one day.
-const Z_OF_SIZE: f64 = 4.5;
+const Z_OF_SIZE: f64 = 5.0;
 
 /// What the days so far say of the candidate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ use crate::{
 
 const OVERRULED: &str = "COUNTIF(action = 'trusted') / COUNT(*) AS overruled FROM warnings";
 const MISSED: &str = "COUNTIF(warned = 'no') / COUNT(*) AS missed FROM scam_reports";
-const PHONES: usize = 800;
+const PHONES: usize = 1000;
 
 /// A deployment with model 1 on offer, and the candidates 2 and 3. Each model's one file holds its version.
 struct Trial {
@@ -52,7 +52,7 @@ impl Trial {
         }
         for (name, what) in [("trial", OVERRULED), ("guard", MISSED)] {
             let sql = format!(
-                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1.2, days = 4, threshold = 50) {what}"
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.95, days = 4, threshold = 50) {what}"
             );
             fs::write(site.path(&format!("{name}.sql")), sql).unwrap();
         }
@@ -173,7 +173,7 @@ async fn a_team_gives_a_model_to_a_tenth_and_then_half_of_phones_and_promotes_it
     site.fails(&format!("rollout promote trial {ours}"), "its verdict is undecided");
     fs::write(
         site.path("second.sql"),
-        fs::read_to_string(site.path("trial.sql")).unwrap().replace("1.2", "0.1"),
+        fs::read_to_string(site.path("trial.sql")).unwrap().replace("0.95", "0.1"),
     )
     .unwrap();
     site.fails(&format!("rollout start second.sql --model 3 {ours}"), "one rollout at a time");
@@ -186,7 +186,7 @@ async fn a_team_gives_a_model_to_a_tenth_and_then_half_of_phones_and_promotes_it
 
     let (mut phones, mut versions) = (trial.phones(PHONES), vec![1; PHONES]);
     // Each range fails by chance less than once in a billion runs.
-    for (day, expected) in [(0, 30..140), (1, 310..490), (2, 310..490)] {
+    for (day, expected) in [(0, 40..170), (1, 390..610), (2, 390..610)] {
         let next = trial.live(&mut phones, &versions, 1, START.plus(24 * day + 1)).await;
         assert!(versions.iter().zip(&next).all(|(before, now)| before <= now));
         assert!(expected.contains(&next.iter().filter(|it| **it == 2).count()));

@@ -143,7 +143,10 @@ function ofStage({ model, percent, slots, rates, days }) {
 }
 
 /** @type {(interval: ?Interval, reading: ?Reading) => string} */
-const inWords = (interval, reading) => (interval && reading ? figures({ ...interval, isRate: reading.is_share }).join(" ") : "unknown");
+function inWords(interval, reading) {
+  const plain = { isCount: false, lacksCohorts: false, atLeast: false, mayBeRounded: false };
+  return interval && reading ? figures({ ...interval, ...plain, isRate: reading.is_share }).join(" ") : "unknown";
+}
 
 /** @type {(rate: Rate, at: number) => unknown[]} */
 const ofRate = ({ job, name, higher_is_better: higher, reading }, at) => [

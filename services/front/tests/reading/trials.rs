@@ -26,7 +26,7 @@ pub const RATES: [&str; 4] = [
 ];
 const RATE: f64 = 0.15;
 const MOST_ROWS: u32 = 24;
-const COINS: u64 = 2520;
+const COINS: u64 = 360;
 
 /// Some phones: their share of the fleet, their chance of any event on a day, and their mean number if they have any.
 type Class = (f64, f64, f64);

@@ -30,7 +30,7 @@ fn half_a_point(sign: f64, fleet: Trial) -> Trial {
 /// In a small fleet noise outweighs chance, and the boundary is tightest. At 3.5%, over 14 of 100 comes once in a million runs.
 #[test]
 fn equal_models_seldom_get_a_winner_though_they_are_read_daily() {
-    for trial in [Trial { phones: 200_000, percent: 50, ..TENTH }, HABITS] {
+    for trial in [Trial { phones: 60_000, percent: 50, ..TENTH }, HABITS] {
         assert!(share_reaching(trial, ANY, 100) <= 0.15);
     }
 }
@@ -46,7 +46,7 @@ fn half_a_point_is_found_on_a_tenth_of_the_fleet_within_a_week() {
 #[test]
 #[ignore = "takes some minutes: `make verdicts`"]
 fn the_figures_hold_in_two_thousand_trials_each() {
-    for (phones, percent) in [(40_000_000, 1), (40_000_000, 10), (40_000_000, 50), (200_000, 50)] {
+    for (phones, percent) in [(40_000_000, 1), (40_000_000, 10), (40_000_000, 50), (200_000, 50), (60_000, 50)] {
         for fleet in [TENTH, HABITS] {
             assert!(share_reaching(Trial { phones, percent, ..fleet }, ANY, 2000) <= 0.05);
         }
