@@ -177,7 +177,8 @@ async fn a_team_gives_a_model_to_a_tenth_and_then_half_of_phones_and_promotes_it
     )
     .unwrap();
     site.fails(&format!("rollout start second.sql --model 3 {ours}"), "one rollout at a time");
-    site.fails(&format!("job amend trial.sql {ours}"), "cannot share a name");
+    fs::copy(site.path("second.sql"), site.path("trial.missed.sql")).unwrap();
+    site.fails(&format!("job amend trial.missed.sql {ours}"), "cannot share a name");
     site.ok("model publish weights --version 99 --candidate");
     site.fails(&format!("rollout start second.sql --model 99 {ours}"), "model_version cannot hold");
     let copy = Job { name: "copy".into(), ..stage.api.job("trial").await.unwrap().job };
