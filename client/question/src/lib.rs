@@ -25,6 +25,7 @@ mod rollout;
 mod sample;
 mod sentence;
 mod term;
+mod watch;
 mod words;
 
 use std::{
@@ -46,6 +47,7 @@ pub use crate::{
     sample::Sample,
     sentence::sentence,
     term::{Operation, Term},
+    watch::{MAX_WATCHES, Watch, When},
 };
 
 /// The table with a row for each warning that the user was shown.

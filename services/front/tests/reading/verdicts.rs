@@ -46,7 +46,9 @@ fn half_a_point_is_found_on_a_tenth_of_the_fleet_within_a_week() {
 #[test]
 #[ignore = "takes some minutes: `make verdicts`"]
 fn the_figures_hold_in_two_thousand_trials_each() {
-    for (phones, percent) in [(40_000_000, 1), (40_000_000, 10), (40_000_000, 50), (200_000, 50), (60_000, 50)] {
+    for (phones, percent) in
+        [(40_000_000, 1), (40_000_000, 10), (40_000_000, 50), (200_000, 50), (60_000, 50)]
+    {
         for fleet in [TENTH, HABITS] {
             assert!(share_reaching(Trial { phones, percent, ..fleet }, ANY, 2000) <= 0.05);
         }
