@@ -97,5 +97,6 @@ impl Question {
         matches!(&job.dimensions[..], [arms] if !job.is_opaque() && arms.domain.size() == 2)
             && job.max_cohorts == 1
             && !self.rollup
+            && !self.has_steps()
     }
 }

@@ -39,7 +39,7 @@ pub enum RolloutError {
     #[error("{1}")]
     Sql(usize, SqlError),
     #[error(
-        "a rollout is judged by rates or averages, with no groups, arithmetic or other clauses, as in \
+        "a rollout is judged by rates or averages, with no groups, steps, arithmetic, alerts or other clauses, as in \
          COUNTIF(action = 'trusted') / COUNT(*) AS overruled FROM warnings"
     )]
     NotRates,
@@ -131,6 +131,8 @@ fn rates_of(job: &Job) -> Result<Vec<String>, RolloutError> {
     let are_rates = !notes.measures.is_empty()
         && notes.measures.iter().all(|it| matches!(it.formula, Formula::Ratio { .. }))
         && job.dimensions.is_empty()
+        && job.question.parse().is_ok_and(|it: Question| !it.has_steps())
+        && notes.alerts.is_empty()
         && notes.terms().next().is_none()
         && !notes.leaves_rows_out()
         && notes

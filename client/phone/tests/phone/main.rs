@@ -22,6 +22,7 @@ mod metering;
 mod recovery;
 mod rollouts;
 mod sampling;
+mod steps;
 mod tokens;
 mod vectors;
 mod world;
