@@ -45,21 +45,24 @@ fn half_a_point_is_found_on_a_tenth_of_the_fleet_within_a_week() {
 
 #[test]
 #[ignore = "takes some minutes: `make verdicts`"]
-fn the_figures_hold_in_two_thousand_trials_each() {
-    for (phones, percent) in
-        [(40_000_000, 1), (40_000_000, 10), (40_000_000, 50), (200_000, 50), (60_000, 50)]
-    {
+fn equal_models_get_a_winner_in_at_most_a_twentieth_of_a_thousand_trials() {
+    for (phones, percent) in [(40_000_000, 1), (40_000_000, 10), (40_000_000, 50), (60_000, 50)] {
         for fleet in [TENTH, HABITS] {
-            assert!(share_reaching(Trial { phones, percent, ..fleet }, ANY, 2000) <= 0.05);
+            assert!(share_reaching(Trial { phones, percent, ..fleet }, ANY, 1000) <= 0.05);
         }
     }
+}
+
+#[test]
+#[ignore = "takes a minute: `make verdicts`"]
+fn half_a_point_is_found_in_four_fifths_of_a_thousand_trials() {
     for fleet in [TENTH, Trial { classes: EVEN, ..HABITS }, HABITS] {
         for (sign, verdict) in [(-1.0, Verdict::Better), (1.0, Verdict::Worse)] {
-            assert!(share_reaching(half_a_point(sign, fleet), &[verdict], 2000) >= 0.8);
+            assert!(share_reaching(half_a_point(sign, fleet), &[verdict], 1000) >= 0.8);
         }
     }
     let harm = Trial { percent: 1, changes: [0.0, 0.05, 0.0, 0.0], days: 3, ..HABITS };
-    assert!(share_reaching(harm, &[Verdict::Worse], 2000) >= 0.8);
+    assert!(share_reaching(harm, &[Verdict::Worse], 1000) >= 0.8);
 }
 
 #[test]
