@@ -14,8 +14,8 @@ use super::{
 };
 
 pub const NAME: &str = "model-4";
-/// Its aim and its guard.
-const RATES: [&str; 2] = [include_str!("jobs/missed.sql"), include_str!("jobs/overruled.sql")];
+/// Its aim, and a guard against a model that has stopped warning.
+const RATES: [&str; 2] = [include_str!("jobs/missed.sql"), include_str!("jobs/warned.sql")];
 
 /// Those that give it to phones from the midnight `start` on.
 pub fn jobs(schema: &Schema, start: Slot) -> Result<Vec<Job>> {
@@ -23,7 +23,8 @@ pub fn jobs(schema: &Schema, start: Slot) -> Result<Vec<Job>> {
     let files = files.into_iter().map(|(name, file)| (name, Hash::of(&file))).collect();
     let candidate = Entry::Model(Model { version: VERSIONS[1], files }).id();
     let (sql, stage) = (RATES.map(String::from), question::Stage { candidate, percent: 50 });
-    let request = Request { name: NAME, sql: &sql, higher_is_better: &[], model: VERSIONS[1], stage };
+    let request =
+        Request { name: NAME, sql: &sql, higher_is_better: &["warned".into()], model: VERSIONS[1], stage };
     Ok(rollout::jobs(&request, schema, start)?)
 }
 
