@@ -263,6 +263,7 @@ fn about_the_process(number: c_long, call: Arguments) -> Option<Outcome> {
         | SYS_rt_sigprocmask
         | SYS_sigaltstack
         | SYS_sched_setaffinity
+        | SYS_getpriority
         | SYS_setpriority
         | SYS_mlock
         | SYS_munlock

@@ -54,7 +54,7 @@ impl Shared {
         let (jobs, now) = compute(move || {
             reader.read(|catalog| {
                 let now = Slot::at(catalog.position().time());
-                let recent = catalog.jobs().values().filter(|it| now < it.job.slots.end.plus(LISTED_HOURS));
+                let recent = catalog.jobs_ending_after(Slot(now.0.saturating_sub(LISTED_HOURS)));
                 Ok((reader.summaries(catalog, recent), now))
             })
         })
