@@ -47,6 +47,16 @@ Sixteen triples, at 300 check-ins a second for 40 s with an hour of seven second
 We did not run homes without the new reading, so we cannot say what each gains alone. The 48 nodes take two cores before any count, with a test's quick chores, and that has not changed.
 So they still cannot start on one core, which is all that the earlier test of this showed. That test stays, as a known issue, and another plays the run above.
 
-## Not built
+## Not built at first
 With tokens, a new triple's shards are offered from the day after tomorrow. Until then it takes uploads only while the homes are down, drained or 100 ms late, which it does as soon as it has a segment.
 Giving it a fixed share at once would make every counter read from it, and a group that was added by mistake could not be removed for a week.
+
+## A newcomer's share
+That left a triple idle for up to two days, just when its operator had found the others short. So fronts now give it its weight's share of the batches, by turns, while any of its nodes says that it can commit.
+The second objection was wrong: the week is for verdicts, which only a group whose key was offered owes. One that only saved is needed until those hours are counted. The first stands, and lasts two days: counters read that share from the newcomer, and counting itself does not move.
+
+| Option | Verdict |
+|---|---|
+| Offer its shards at once | A token could count in two shards that day |
+| Move an existing shard's home to it | Counting would move too. But a shard's number names its home, so that is a new format |
+| **A share of the batches** | Built, in the front alone. In a test with tokens, it saved its first upload within 5 s of the deployment's start |

@@ -49,6 +49,8 @@ These are single runs of `tally fleet --fronts 3` at 400 check-ins a second for 
 An earlier pair, at a load of 90, had medians of 258 and 201, and p99s of 522 and 1,218. **So the p99 misses its aim of 350 ms.** Every run has some check-ins of about 1.3 s, before and after. We have not traced them, and they decide the p99 whenever they exceed one in a hundred.
 The changes were not measured apart, nor at the target's rate, and the stall that one slow node caused on 31 machines has not been traced.
 
+[The tail has since been traced](the-tail-across-regions.md).
+
 ## The round trips
 This section and the next are from `6e780f4e`, which had a standby issuer and none of the two changes above.
 
