@@ -5,7 +5,7 @@ Both are written down before any machine is taken. `tools/many-machines` runs ea
 ## 1. Does a region's loss at 30,000 whole check-ins a second keep every promise, under real power cuts and a real network?
 **Why one machine cannot say.** [At 3,000 a second it does](../docs/benchmarks.md#scale). A whole phone takes about 1 ms, and its servers half of that, so the target needs 45 cores at full use. And there one kernel holds every region's disks and sockets.
 
-**The smallest cluster** has 37 machines and 266 cores. Each of three regions has a node, a front, three relays, and a machine for a witness and a replica of the ledger; two of those have an issuer. A fourth site has a witness, and 18 machines play the phones.
+**The smallest cluster** has 37 machines and 278 cores. Each of three regions has a node, a front, three relays, and a machine for a witness and a replica of the ledger; two of those have an issuer. A fourth site has a witness, and 18 machines play the phones.
 Relays are sized from [the last run](where-the-time-goes.md), in which the network's tunnel took more than they did, and so that two regions can carry everything.
 
 **The run** has three phases of 40 s, with 199 jobs of which 190 have no noise. At the start of the second, one region is cut off and loses its power. At the start of the third, it returns with empty disks. `tally check` then judges every share's history.
