@@ -83,6 +83,8 @@ impl Question {
     ) -> Vec<Touched> {
         let (mut touched, steps) = (Vec::<Touched>::new(), LazyCell::new(|| self.steps()));
         let large = if self.has_units() { job.counters.len() } else { 0 };
+        // Their places, in the order of their cohorts. Without it, a thousand rows could take half a million comparisons.
+        let mut by_cohort = Zeroizing::new(Vec::<u32>::new());
         for row in rows.filter(|row| self.selects(row)) {
             let earlier: Vec<_> =
                 iter::successors(row.as_counted(), Row::as_counted).filter(|it| self.selects(it)).collect();
@@ -105,7 +107,10 @@ impl Question {
                     continue;
                 };
                 let counted: Vec<_> = counted.map(|(_, it)| it).collect();
-                let place = touched.iter().position(|it| it.cell.cohort == cohort).unwrap_or_else(|| {
+                let found =
+                    by_cohort.binary_search_by_key(&cohort, |place| touched[*place as usize].cell.cohort);
+                let place = found.map(|at| by_cohort[at] as usize).unwrap_or_else(|at| {
+                    by_cohort.insert(at, touched.len() as u32);
                     let cell = Cell { cohort, counts: vec![0; job.counters.len()] };
                     touched.push(Touched {
                         cell,

@@ -42,7 +42,7 @@ pub use crate::{
     count::{Lists, Touched},
     expr::{Expr, Row, Value},
     hints::OPENS_ITS_OWN_TESTS,
-    notes::{Classes, Formula, MAX_ORDER, Measure, Notes, Order, Pair},
+    notes::{Classes, Formula, LeadsInto, MAX_ORDER, Measure, Notes, Order, Pair},
     sample::Sample,
     sentence::sentence,
     steps::{MAX_STEPS, Progress, Reached, STEP, STEPS, Step},
@@ -57,10 +57,19 @@ pub const CHECK_INS: &str = "check_ins";
 /// The label of the rows whose value a dimension does not list.
 pub const OTHER: &str = "(other)";
 
+/// Whether the text of a question has a [`Question::least_edition`].
+pub fn names_edition(question: &str) -> bool {
+    question.starts_with(r#"{"edition":"#)
+}
+
 /// What a phone computes for a job. What it does not use is left out of its text, so that older phones can read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Question {
+    /// It asks nothing, and makes phones of an earlier edition skip the job. Those take on fewer jobs, and this one is then not
+    /// among them. It comes first, so that [`names_edition`] need not parse.
+    #[serde(rename = "edition", default, skip_serializing_if = "Option::is_none")]
+    pub least_edition: Option<u8>,
     /// The table whose rows are counted.
     pub from: String,
     /// A row is left out unless this is true of it.
@@ -110,6 +119,7 @@ impl Question {
     /// Counts every row of `table`, by the columns that the job's dimensions name.
     pub fn of(table: &str) -> Self {
         Self {
+            least_edition: None,
             from: table.into(),
             filter: None,
             select: BTreeMap::new(),
@@ -142,6 +152,7 @@ impl Question {
     /// The first edition of the language that has all its members. An SDK of an earlier one skips it. Version 0.1 has the first.
     pub fn edition(&self) -> u32 {
         match () {
+            () if self.least_edition.is_some() => 3,
             () if self.has_means() || self.has_units() || !self.beside.is_empty() || self.has_steps() => 3,
             () if self.sample.is_some() || self.whole_days => 2,
             () => 1,

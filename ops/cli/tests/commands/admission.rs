@@ -44,11 +44,16 @@ impl Stage {
 
     /// Moves the clock, and waits until both fronts have noticed. Before and after, the ledger gets time to make its offers.
     pub async fn advance_to(&self, slot: Slot) {
+        self.advance_to_time(slot.time()).await;
+    }
+
+    /// The same, to a Unix time.
+    pub async fn advance_to_time(&self, time: u64) {
         self.cluster.wait_until_planned(PATIENCE).await.unwrap();
-        ClockPlan::starting_now(slot.time(), 1.0).write(self.site.path("clock.json")).unwrap();
+        ClockPlan::starting_now(time, 1.0).write(self.site.path("clock.json")).unwrap();
         for front in self.fronts() {
             persist(async || {
-                anyhow::ensure!(Slot::at(front.time().await?.witnessed_time) >= slot, "it is earlier");
+                anyhow::ensure!(front.time().await?.witnessed_time >= time, "it is earlier");
                 Ok(())
             })
             .await;

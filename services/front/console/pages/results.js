@@ -145,7 +145,7 @@ function controls(view, choose, save) {
     control(
       "Releases",
       "every",
-      job.releases.map(({ length }) => [length, every(length)]),
+      view.lengths.map((length) => [length, every(length)]),
       view.length,
     ),
     control("Model", "model", [["", "All together"], ...versions], subject),

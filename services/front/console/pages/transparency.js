@@ -167,6 +167,7 @@ const job = ({ summary, job, running_cost: cost }) =>
       h("h3", {}, job.name, " ", stateBadge(summary)),
       h("p", {}, question(job)),
       aside(terms(job).join(" ")),
+      summary.leads_into && aside("This is a lead-in: it asks hourly until the job of its name starts, on one day’s part of that job’s budget."),
       (summary.renews || summary.renewal_of) &&
         aside(`This is one term of a job that ${summary.renews ? "renews" : "renewed"} itself, and each term has that budget afresh.`),
       cost?.epsilon > 0 && aside(`So far, all jobs of this name together have cost a phone at most ε ${number(cost.epsilon)}.`),
