@@ -7,7 +7,7 @@ use protocol::{CohortKey, Dimension, Domain, Job};
 
 use crate::{Question, domain_name};
 
-/// The most dimensions beside a domain. The time that a phone allows a job takes no account of their number.
+/// The most dimensions beside a domain. The time that a phone allows for packing a domain covers so many.
 pub const MAX_BESIDE: usize = 8;
 
 impl Question {

@@ -6,7 +6,7 @@ use privacy::{Budget, METER_DAYS};
 use protocol::{Dimension, Domain, Job, JobError, Slot, Slots};
 use question::{CHECK_INS, Criteria, Criterion, Expr, Formula, Notes, Question, Rollout, Stage, Value};
 
-use crate::{Schema, SqlError, compile_per_phone};
+use crate::{Circumstances, Schema, SqlError, compile_per_phone};
 
 /// The one dimension of those jobs.
 const ARM: &str = "arm";
@@ -61,16 +61,22 @@ pub enum RolloutError {
     Job(#[from] JobError),
 }
 
-/// One job for each text of SQL, and then the first stage. They begin at the midnight `start`, unless the SQL names a later one.
+/// One job for each text of SQL, and then the first stage. They begin at the first midnight that the `circumstances` allow, unless the SQL names a later one.
 /// The first text says whose they all are, and who may read them.
-pub fn jobs(request: &Request<'_>, schema: &Schema, start: Slot) -> Result<Vec<Job>, RolloutError> {
+pub fn jobs(
+    request: &Request<'_>,
+    schema: &Schema,
+    circumstances: Circumstances,
+) -> Result<Vec<Job>, RolloutError> {
+    let circumstances = Circumstances { lead_in: None, ..circumstances };
     let &Request { name, sql, higher_is_better, model, stage } = request;
     if !(1..=MAX_RATES).contains(&sql.len()) {
         return Err(RolloutError::Count);
     }
     let (mut jobs, mut rates) = (Vec::new(), Vec::new());
     for (at, sql) in sql.iter().enumerate() {
-        let job = compile_per_phone(name, sql, schema, start).map_err(|why| RolloutError::Sql(at, why))?;
+        let job =
+            compile_per_phone(name, sql, schema, circumstances).map_err(|why| RolloutError::Sql(at, why))?;
         let names = rates_of(&job)?;
         let job = Job { name: format!("{name}.{}", names[0]), ..job };
         rates.extend(names.into_iter().map(|name| Criterion {
@@ -153,6 +159,8 @@ fn rates_of(job: &Job) -> Result<Vec<String>, RolloutError> {
 /// All rows of `job` are counted in one cohort, and the phone puts its arm in that one's place.
 fn by_arm(job: Job, Stage { candidate, .. }: Stage, aim: &Job, schema: &Schema) -> Job {
     let question = job.question.parse::<Question>().expect("it has just been compiled");
+    // Earlier SDKs skip it anyway, so it need take none of their room.
+    let question = Question { least_edition: Some(3), ..question };
     let question = question.selecting(ARM, Expr::Value(Value::Name(ARMS[0].into())));
     let Notes { owner, team, readers, description, .. } = Notes::of(aim);
     Job {

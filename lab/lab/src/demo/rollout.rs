@@ -25,7 +25,7 @@ pub fn jobs(schema: &Schema, start: Slot) -> Result<Vec<Job>> {
     let (sql, stage) = (RATES.map(String::from), question::Stage { candidate, percent: 50 });
     let request =
         Request { name: NAME, sql: &sql, higher_is_better: &["warned".into()], model: VERSIONS[1], stage };
-    Ok(rollout::jobs(&request, schema, start)?)
+    Ok(rollout::jobs(&request, schema, start.into())?)
 }
 
 /// Tells the front's verdict, once that takes in `day`.

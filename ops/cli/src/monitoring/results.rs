@@ -2,11 +2,12 @@
 //!
 //! Grafana fills a band between two series that it knows by name. So a panel shows one cohort, which the dashboard's menus choose.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use front::api::{Charted, Client, JobState};
 use protocol::{CheckedJob, Trust};
+use question::Notes;
 use serde_json::{Value, json};
 
 use crate::output::length;
@@ -17,18 +18,17 @@ const AT_LEAST: &str = "only a lower bound";
 /// The dashboard's other variables are named after dimensions, with this before.
 const BY: &str = "by_";
 
-/// The jobs that run or are to, but for those that only measure others.
+/// The newest of each name that runs or is to, but for lead-ins and those that only measure others.
 pub async fn jobs(client: &Client, trust: &Trust) -> Result<Vec<CheckedJob>> {
-    let is_live = |state| matches!(state, JobState::Scheduled | JobState::Running);
-    let names = BTreeSet::from_iter(
-        client.jobs().await?.into_iter().filter(|it| is_live(it.state)).map(|it| it.name),
-    );
-    let mut jobs = Vec::new();
-    for name in names {
-        jobs.extend(client.job(name).await?.job.check(trust).ok());
+    let mut jobs = BTreeMap::new();
+    for summary in
+        client.jobs().await?.iter().filter(|it| matches!(it.state, JobState::Scheduled | JobState::Running))
+    {
+        let job = client.job(summary.id).await?.job.check(trust).ok();
+        let job = job.filter(|it| !query::coverage::is_measuring(it) && Notes::of(it).leads_into.is_none());
+        jobs.extend(job.map(|it| (it.name.clone(), it)));
     }
-    jobs.retain(|it| !query::coverage::is_measuring(it));
-    Ok(jobs)
+    Ok(jobs.into_values().collect())
 }
 
 /// It has a panel for each number that one of `jobs` selects.

@@ -147,7 +147,7 @@ function controls(view, choose, save) {
     control(
       "Releases",
       "every",
-      job.releases.map(({ length }) => [length, every(length)]),
+      view.lengths.map((length) => [length, every(length)]),
       view.length,
     ),
     control("Add up", "per", [["", "No"], ["week", "Each week"], ["month", "Each month"]], view.per),

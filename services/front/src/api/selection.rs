@@ -138,6 +138,7 @@ impl Selection {
                 && slots == Slots::starting(slots.start, kind.length).within(job.slots)
         });
         is_of_kind
+            && self.suits(job)
             && match [false, true].map(|is_by_day| self.has_start(slots.start, is_by_day)) {
                 [by_upload, by_event] if by_upload == by_event || ByDay::of(job).is_none() => by_upload,
                 [_, by_event] => by_event,
@@ -154,9 +155,10 @@ impl Selection {
         Slots { start: Slot(self.from.unwrap_or(0)), end: Slot(self.to.unwrap_or(u32::MAX)) }
     }
 
-    /// Whether `job` has releases of the chosen length.
+    /// Whether `job` has releases of the chosen length. For a lead-in, that is by default its job's shortest.
     pub(crate) fn suits(self, job: &Job) -> bool {
-        self.hours.is_none_or(|hours| job.releases.iter().any(|kind| kind.length == hours))
+        let hours = self.hours.or_else(|| Some(question::Notes::of(job).leads_into?.hours));
+        hours.is_none_or(|hours| job.releases.iter().any(|kind| kind.length == hours))
     }
 
     /// The selection in an export's query string.

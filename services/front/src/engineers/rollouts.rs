@@ -15,6 +15,7 @@ use axum::{
 use configuration::Change;
 use protocol::{CheckedJob, Hash, Job, Slot};
 use query::{
+    Circumstances,
     rollout::{self, Request, RolloutError},
     verdict::Verdict,
 };
@@ -160,7 +161,8 @@ fn first_jobs(
     let NewRollout { name, sql, guards, model, percent, higher_is_better } = new;
     let (sql, stage) = ([vec![sql], guards].concat(), Stage { candidate, percent });
     let request = Request { name: &name, sql: &sql, higher_is_better: &higher_is_better, model, stage };
-    let jobs = rollout::jobs(&request, schema, neighbours.next_midnight()).map_err(|why| match why {
+    let circumstances = Circumstances { parts: neighbours.parts, ..neighbours.next_midnight().into() };
+    let jobs = rollout::jobs(&request, schema, circumstances).map_err(|why| match why {
         RolloutError::Sql(0, why) => Problem::bad_request("bad_sql", why.render(&name, &sql[0])),
         RolloutError::Sql(at, why) => {
             Problem::bad_request("bad_sql", why.render(&format!("guard {at}"), &sql[at]))

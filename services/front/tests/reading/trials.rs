@@ -92,7 +92,7 @@ pub fn compiled(rates: &[(&str, &str)], percent: u8) -> Result<Vec<CheckedJob>, 
     };
     let (sql, stage) = (Vec::from_iter(rates.iter().map(sql)), Stage { candidate: Hash::default(), percent });
     let request = Request { name: "trial", sql: &sql, higher_is_better: &[], model: 2, stage };
-    let jobs = jobs(&request, &Schema::EXAMPLE.parse().unwrap(), START)?;
+    let jobs = jobs(&request, &Schema::EXAMPLE.parse().unwrap(), START.into())?;
     Ok(jobs.into_iter().map(|it| it.check_for(false).unwrap()).collect())
 }
 
