@@ -161,7 +161,8 @@ fn first_jobs(
     let NewRollout { name, sql, guards, model, percent, higher_is_better } = new;
     let (sql, stage) = ([vec![sql], guards].concat(), Stage { candidate, percent });
     let request = Request { name: &name, sql: &sql, higher_is_better: &higher_is_better, model, stage };
-    let circumstances = Circumstances { parts: neighbours.parts, ..neighbours.next_midnight().into() };
+    let circumstances =
+        Circumstances { parts: neighbours.circumstances.parts, ..neighbours.next_midnight().into() };
     let jobs = rollout::jobs(&request, schema, circumstances).map_err(|why| match why {
         RolloutError::Sql(0, why) => Problem::bad_request("bad_sql", why.render(&name, &sql[0])),
         RolloutError::Sql(at, why) => {
