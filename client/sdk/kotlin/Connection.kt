@@ -49,7 +49,7 @@ fun Deployment.https(): Https = Connection(servers(), authorities(), credential 
 
 /** HTTPS to the issuer, or null if the deployment has none. [credential] is asked for the account's before each request. */
 fun Deployment.issuer(credential: () -> String): Https? =
-    issuerAddress()?.let { Connection(listOf(it), authorities(), credential) }
+    issuerAddresses().takeIf { it.isNotEmpty() }?.let { Connection(it, authorities(), credential) }
 
 /**
  * HTTPS that does not name the phone: it sends no cookie and nothing about the device, and resumes no TLS session.

@@ -25,7 +25,7 @@ pub struct Deployment {
     /// Whether the app has given up its limits.
     pub(crate) is_sandbox: bool,
     servers: Vec<String>,
-    issuer: Option<String>,
+    issuers: Vec<String>,
     authorities: String,
 }
 
@@ -60,15 +60,15 @@ impl Deployment {
         if servers.is_empty() {
             return Err(unusable(FRONTS, "it names no front"));
         }
-        let (issuer, authorities) = (
-            addresses(ISSUER)?.into_iter().next(),
+        let (issuers, authorities) = (
+            addresses(ISSUER)?,
             certificates(&text(AUTHORITIES)?).map_err(|why| unusable(AUTHORITIES, why))?,
         );
         Ok(Self {
             config: Config::disclosing(trust, endorsers, Limits::default()),
             is_sandbox: false,
             servers,
-            issuer,
+            issuers,
             authorities,
         })
     }
@@ -90,9 +90,14 @@ impl Deployment {
         self.servers.clone()
     }
 
-    /// Where the phone fetches tokens, as `host:port`, if uploads need them.
+    /// Where the phone fetches tokens, each as `host:port`. Any will do. There are none unless uploads need tokens.
+    pub fn issuer_addresses(&self) -> Vec<String> {
+        self.issuers.clone()
+    }
+
+    /// The first of those. An app that calls only this one has no tokens while that is down.
     pub fn issuer_address(&self) -> Option<String> {
-        self.issuer.clone()
+        self.issuers.first().cloned()
     }
 
     /// The deployment's own certificate authorities, in PEM with no other text. It is empty if all its servers have public certificates.
@@ -127,9 +132,17 @@ mod tests {
     }
 
     #[test]
+    fn every_issuer_is_named() {
+        let two = |name: &str, text: &str| if name == ISSUER { "east:1\nwest:2\n" } else { text }.to_owned();
+        let deployment = edited(two).unwrap();
+        assert_eq!(deployment.issuer_addresses(), ["east:1", "west:2"]);
+        assert_eq!(deployment.issuer_address().unwrap(), "east:1");
+    }
+
+    #[test]
     fn comments_byte_order_marks_and_line_ends_change_nothing() {
         let read = |it: Deployment| {
-            (it.servers(), it.issuer_address(), it.authorities(), it.config.trust().digest())
+            (it.servers(), it.issuer_addresses(), it.authorities(), it.config.trust().digest())
         };
         let plain = read(edited(|_, text| text.into()).unwrap());
         assert_eq!(plain.2, deployment_texts()[AUTHORITIES]);

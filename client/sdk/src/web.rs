@@ -77,8 +77,7 @@ impl Browser {
         // A browser counts as on only while the page is open.
         phone.note_running(now())?;
         tidy_history(&phone, &Folder)?;
-        let addresses =
-            json!({ "front": deployment.servers(), "issuer": Vec::from_iter(deployment.issuer_address()) });
+        let addresses = json!({ "front": deployment.servers(), "issuer": deployment.issuer_addresses() });
         Ok((Self { phone, config, schema, exchange: None }, addresses))
     }
 

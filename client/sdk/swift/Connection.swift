@@ -27,7 +27,7 @@ extension Deployment {
 
     /// HTTPS to the issuer, if the deployment has one. `credential` is asked for the account's before each request.
     public func issuer(credential: @escaping @Sendable () throws -> String) -> Https? {
-        issuerAddress().map { Connection([$0], authorities(), credential: credential) }
+        issuerAddresses().isEmpty ? nil : Connection(issuerAddresses(), authorities(), credential: credential)
     }
 }
 

@@ -85,6 +85,11 @@ impl IdTable {
         self.shards[fingerprint.shard()].get_mut().expect("no holder panics").insert(fingerprint)
     }
 
+    /// What inserting `fingerprint` would say.
+    pub fn look_up(&self, fingerprint: Fingerprint) -> Use {
+        self.shards[fingerprint.shard()].lock().expect("no holder panics").look_up(fingerprint)
+    }
+
     /// The start of the check that is remembered with the name of `fingerprint`.
     pub fn check_of(&self, fingerprint: Fingerprint) -> Option<[u8; 5]> {
         self.shards[fingerprint.shard()].lock().expect("no holder panics").check_of(fingerprint)
@@ -93,13 +98,23 @@ impl IdTable {
     /// Puts back `part` of the fingerprints that a table held, of which there are `total` in all. Several threads may do
     /// this at once, in any order.
     pub fn restore(&self, part: impl Iterator<Item = Fingerprint>, total: usize) {
+        self.merge(part, total, |_| {});
+    }
+
+    /// The same for fingerprints of several tables. It reports each whose name was known with another check.
+    pub fn merge(
+        &self,
+        part: impl Iterator<Item = Fingerprint>,
+        total: usize,
+        mut report: impl FnMut(Fingerprint),
+    ) {
         // By shard, so that each is locked once and its memory is at hand for several inserts.
         let mut part: Vec<_> = part.collect();
         part.sort_unstable_by_key(|fingerprint| fingerprint.shard());
         for fingerprints in part.chunk_by(|a, b| a.shard() == b.shard()) {
             let mut shard = self.shards[fingerprints[0].shard()].lock().expect("no holder panics");
             shard.reserve(total / SHARDS);
-            fingerprints.iter().for_each(|fingerprint| _ = shard.insert(*fingerprint));
+            fingerprints.iter().copied().filter(|it| shard.insert(*it) == Use::Second).for_each(&mut report);
         }
     }
 

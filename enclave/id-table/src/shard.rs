@@ -47,6 +47,15 @@ impl Shard {
         }
     }
 
+    pub fn look_up(&mut self, fingerprint: Fingerprint) -> Use {
+        let wanted = Cell::of(fingerprint);
+        match (self.len > 0).then(|| *self.place_of(wanted)) {
+            Some(cell) if cell == wanted => Use::Retry,
+            Some(cell) if !cell.is_empty() => Use::Second,
+            _ => Use::First,
+        }
+    }
+
     pub fn check_of(&mut self, fingerprint: Fingerprint) -> Option<[u8; 5]> {
         let cell = (self.len > 0).then(|| *self.place_of(Cell::of(fingerprint)))?;
         let [a, b, c, d] = cell.low.to_le_bytes();

@@ -13,17 +13,18 @@ use crate::{
     recorder::{Recorder, fingerprint},
 };
 
-/// A deployment's issuer, and every account's credential. A phone's account has the phone's number.
+/// A deployment's issuers, and every account's credential. A phone's account has the phone's number.
 pub struct Accounts {
-    /// As `host:port`.
-    pub issuer: String,
+    /// Each as `host:port`. There is at least one, and any will do.
+    pub issuers: Vec<String>,
     seed: Seed,
 }
 
 impl Accounts {
     /// `None` if uploads need no tokens.
     pub fn of(deployment: &Deployment) -> Result<Option<Self>> {
-        deployment.issuer()?.map(|issuer| Ok(Self { issuer, seed: deployment.accounts_seed()? })).transpose()
+        let issuers = Some(deployment.issuers()?).filter(|all| !all.is_empty());
+        issuers.map(|issuers| Ok(Self { issuers, seed: deployment.accounts_seed()? })).transpose()
     }
 
     /// A phone's request to the issuer, with the credential that its app would add.

@@ -151,7 +151,11 @@ impl<'a> Applicant<'a> {
     async fn ask(&self, blinding: &Blinding) -> Option<Reply> {
         let (world, accounts) = (self.world, self.world.accounts.as_ref()?);
         let (line, path) = (
-            &mut world.dialer.line(&accounts.issuer, world.timeout()),
+            // Rival requests are random bytes, so they often go to different issuers.
+            &mut world.dialer.line(
+                &accounts.issuers[usize::from(blinding.request()[100]) % accounts.issuers.len()],
+                world.timeout(),
+            ),
             format!("{TOKENS_PATH}/{}", self.day.0),
         );
         accounts.ask(line, self.account, path, blinding.request(), &world.recorder).await

@@ -146,7 +146,9 @@ impl<'a> Visit<'a> {
     async fn ask_issuer(&mut self, requests: Vec<Request>) -> Result<Step, Refusal> {
         let (world, mut responses) = (self.world, Vec::new());
         let accounts = world.accounts.as_ref().expect("only a deployment with an issuer offers its keys");
-        let mut line = world.dialer.line(&accounts.issuer, world.timeout());
+        let mut lines =
+            Vec::from_iter(accounts.issuers.iter().map(|it| world.dialer.line(it, world.timeout())));
+        lines.rotate_left(self.number as usize % accounts.issuers.len());
         for Request { path, body, .. } in requests {
             // Every phone of a short run is new. Tokens for days after it would triple the issuer's real load.
             if day_of(&path).is_some_and(|day| day.slots().start >= world.jobs[0].slots.end) {
@@ -154,10 +156,19 @@ impl<'a> Visit<'a> {
                 continue;
             }
             let (account, body) = (self.number.into(), body.unwrap_or_default());
-            let reply = accounts.ask(&mut line, account, path, body, &world.recorder).await;
+            let mut reply = None;
+            for _ in 0..lines.len() {
+                let answer =
+                    accounts.ask(&mut lines[0], account, path.clone(), body.clone(), &world.recorder).await;
+                reply = answer.and_then(Reply::for_phone);
+                if reply.is_some() {
+                    break;
+                }
+                lines.rotate_left(1);
+            }
             let lost = self.dice.random_bool(world.network().lost_ack);
             self.lost |= lost;
-            responses.push(reply.filter(|_| !lost).and_then(Reply::for_phone));
+            responses.push(reply.filter(|_| !lost));
         }
         self.phone.resume(responses)
     }

@@ -26,7 +26,7 @@
 //! | `PUT /v1/config` | The body is the operator's [`Swap`](configuration::Swap). Answers whether it took effect, once that is witnessed |
 //! | `POST /v1/config/changes` | The body is a named [`Change`](configuration::Change). Answers with a [`Reading`] that has it |
 //! | `GET /v1/floor/{group}` | How far this replica's probes of that group have got; see the crate `probe` |
-//! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
+//! | `/v1/registers` | One replica's copy of an earlier release's issuer's lines; see `issuer/src/import.rs` |
 
 mod config;
 pub mod given_up;

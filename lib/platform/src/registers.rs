@@ -1,4 +1,5 @@
-//! The files of the issuer's register, as the issuer, the ledger's replicas and the witnesses keep them.
+//! The files in which earlier releases kept the issuer's lines, at the issuer, the ledger's replicas and the witnesses. The issuer
+//! now only imports them.
 //!
 //! A file is only ever appended to, and only one run of the issuer's process chooses what. So of two copies one is a
 //! prefix of the other, and the longer is the better. Whatever follows damage is dropped, to be fetched from another copy.

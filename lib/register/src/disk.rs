@@ -119,6 +119,12 @@ impl Disk {
         Ok((stored, condition))
     }
 
+    /// Whether the file in `folder` can be read to its end. Nothing may be writing to it.
+    pub fn is_whole(folder: &Path) -> bool {
+        File::open(folder.join(FILE))
+            .is_ok_and(|file| matches!(replay(Box::new(file)), Ok((_, Condition::Whole))))
+    }
+
     /// Replaces the file with one that holds `snapshot`, synced.
     pub fn create(folder: &Path, snapshot: &Stored) -> io::Result<Self> {
         Draft::write(folder, snapshot)?.install(&[])

@@ -67,6 +67,11 @@ impl Keeper {
         self.stored.share_archives(lists);
     }
 
+    /// `keys` must check all that its earlier ones did.
+    pub(crate) fn learn_keys(&mut self, keys: Keys) {
+        self.keys = keys;
+    }
+
     /// What a restart as `process` would make of it, on a file that is damaged.
     pub(crate) fn without_archives(&self, process: ProcessId) -> Self {
         let mut stored = self.stored.clone();

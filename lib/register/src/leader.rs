@@ -130,10 +130,11 @@ impl Leader {
         }
     }
 
-    /// Proposes `list` in place of the log that was taken over. Unless it extends that, the caller must have other proof
-    /// that what it leaves out was never committed. It panics if anything has been proposed.
+    /// Proposes `list` in place of the one that was taken over. Unless it extends that, it must say as much in fewer entries, or the
+    /// caller must have other proof that what it leaves out was never committed. It panics if anything has been proposed.
     pub fn begin_with(&mut self, list: List) {
-        assert!(self.caller.name == Name::Log && !self.is_proposed, "under one ballot, an end only grows");
+        let is_list = matches!(self.caller.name, Name::Log | Name::Issuer { .. });
+        assert!(is_list && !self.is_proposed, "under one ballot, an end only grows");
         let hash = list.hash_at(list.length()).expect("a list has its own end");
         (self.end, self.is_proposed) = (End { length: list.length(), hash, slot: 0 }, true);
         self.caller.list = list;

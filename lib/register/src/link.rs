@@ -22,6 +22,7 @@ pub(crate) enum Sender {
 }
 
 /// What one sender shares with one keeper.
+#[derive(Clone)]
 pub(crate) struct LinkKey(hmac::Key);
 
 /// The nonce and the HMAC of one request.

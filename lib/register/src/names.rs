@@ -132,6 +132,9 @@ impl ProcessId {
 }
 
 impl Name {
+    /// The one register that the issuer uses.
+    pub const ISSUER: Self = Self::Issuer { run: 0, part: 0 };
+
     /// Who writes it.
     pub fn owner(self) -> Owner {
         match self {

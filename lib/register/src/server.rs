@@ -6,7 +6,7 @@ use std::{
     future::pending,
     io,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, RwLock},
     time::Duration,
 };
 
@@ -18,11 +18,11 @@ use tokio::{
     sync::{Notify, watch},
     task::{JoinHandle, spawn_blocking},
 };
-use transport::{Problem, StatusCode, read_body};
+use transport::{Bytes, Problem, StatusCode, read_body};
 
 use crate::{
     Ancestry, Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine,
-    Message, Owner, ProcessId, PublicKey, Request, Seat, Status, Stored,
+    Message, Name, Owner, ProcessId, PublicKey, Request, Seat, Status, Stored, Vote,
     client::PATH,
     disk::EntriesLost,
     link::{LinkKey, MAC_HEADER, Sender},
@@ -56,7 +56,8 @@ pub struct Server(Arc<Shared>);
 
 struct Shared {
     seat: usize,
-    senders: Vec<(Sender, LinkKey)>,
+    seed: Seed,
+    senders: RwLock<Vec<(Sender, LinkKey)>>,
     memory: Mutex<Memory>,
     has_changes: Notify,
     /// How many of the changes that were made are on the disk. What was read at the start counts as the first.
@@ -66,6 +67,7 @@ struct Shared {
 
 struct Memory {
     keeper: Keeper,
+    owners: BTreeMap<Owner, PublicKey>,
     ancestry: Ancestry,
     unwritten: Vec<Change>,
     changes_made: u64,
@@ -91,17 +93,18 @@ impl Server {
             );
         }
         let keeper = Keeper::start(peers.seats(), seat, keys, ProcessId::generate(), stored);
-        let senders = (owners.into_iter().map(|(owner, key)| (Sender::Owner(owner), key)))
+        let senders = (owners.iter().map(|(owner, key)| (Sender::Owner(*owner), *key)))
             .chain(seats.iter().enumerate().map(|(seat, it)| (Sender::Peer(seat), it.key)));
         let link = |(sender, key)| Some((sender, LinkKey::from_sender(seed.bytes(), key)?));
+        let senders =
+            senders.map(link).collect::<Option<_>>().context("an owner's key is not a sound Ed25519 key")?;
         let server = Self(Arc::new(Shared {
             seat,
-            senders: senders
-                .map(link)
-                .collect::<Option<_>>()
-                .context("an owner's key is not a sound Ed25519 key")?,
+            seed,
+            senders: RwLock::new(senders),
             memory: Mutex::new(Memory {
                 keeper,
+                owners,
                 ancestry: Ancestry::default(),
                 unwritten: Vec::new(),
                 changes_made: 1,
@@ -117,6 +120,28 @@ impl Server {
     /// `POST /register`, for the owners and the peers.
     pub fn routes(&self) -> Router {
         Router::new().route(PATH, post(serve)).with_state(self.clone())
+    }
+
+    /// Keeps one more owner's registers from now on. An owner that it knows keeps its key, and an unsound key is ignored.
+    pub fn admit(&self, owner: Owner, key: PublicKey) {
+        let Memory { keeper, owners, .. } = &mut *self.memory();
+        if let Some(link) =
+            LinkKey::from_sender(self.0.seed.bytes(), key).filter(|_| !owners.contains_key(&owner))
+        {
+            owners.insert(owner, key);
+            keeper.learn_keys(Keys::public(owners.clone()));
+            self.0.senders.write().expect("no holder panics").push((Sender::Owner(owner), link));
+        }
+    }
+
+    /// Its vote in one register, which may not be synced yet.
+    pub fn voted(&self, name: Name) -> Option<Vote> {
+        self.memory().keeper.stored().state(name).voted()
+    }
+
+    /// All the entries under that vote. No other request is served meanwhile, so it suits only a short list.
+    pub fn entries(&self, name: Name) -> io::Result<Vec<Bytes>> {
+        Ok(self.memory().keeper.stored().entries(name)?.unwrap_or_default())
     }
 
     /// How far it has caught up.
@@ -142,7 +167,7 @@ impl Server {
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut Keeper, &mut Ancestry) -> T) -> (T, u64) {
-        let Memory { keeper, ancestry, unwritten, changes_made } = &mut *self.memory();
+        let Memory { keeper, ancestry, unwritten, changes_made, .. } = &mut *self.memory();
         let (result, changes) = (change(keeper, ancestry), keeper.take_changes());
         if !changes.is_empty() {
             *changes_made += changes.len() as u64;
@@ -294,7 +319,15 @@ async fn serve(
 ) -> Result<impl IntoResponse, Problem> {
     let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
     let (http::request::Parts { headers, .. }, body) = request.into_parts();
-    let (sender, key) = server.0.senders.iter().find(|(_, key)| key.is_shown(&headers)).ok_or_else(|| {
+    let known = server
+        .0
+        .senders
+        .read()
+        .expect("no holder panics")
+        .iter()
+        .find(|(_, key)| key.is_shown(&headers))
+        .cloned();
+    let (sender, key) = known.ok_or_else(|| {
         refuse(
             "wrong_token",
             "this keeper does not know that token; check its key and address, and the owners that it lists",

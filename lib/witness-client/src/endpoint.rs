@@ -34,6 +34,10 @@ impl Endpoint {
         }
     }
 
+    pub fn with_response_limit(self, bytes: usize) -> Self {
+        Self { client: self.client.with_response_limit(bytes), ..self }
+    }
+
     /// A far server is given three round trips, which allows for a new connection.
     pub fn timeout(&self) -> Duration {
         (3 * *self.round_trip.borrow()).clamp(TIMEOUT, LONGEST_TIMEOUT)

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use tlog::{Policy, VerifierKey};
 use transport::Client;
 
-/// Bounds what the issuer can make a keeper keep: three times what 40 million accounts need, with their tags.
+/// Bounds the files of lines that an earlier release's issuer can make a keeper keep.
 pub const MAX_ISSUER_BYTES: u64 = 8 << 30;
-/// The issuer begins at most one for each run of days and each start of its process.
+/// Such an issuer begins at most one for each run of days and each start of its process.
 pub const MAX_ISSUER_FILES: usize = 4096;
 
 /// The place of one keeper. Whichever process has its key, at its address, fills it.

@@ -1,7 +1,9 @@
 //! The client of a [`Witness`], which cosigns the log's checkpoints, and what witnesses, keepers and their callers share.
 //! The crates `witness` and `keeper` list the routes, and `register` has the client of a keeper's registers.
 
+mod chunks;
 mod endpoint;
+mod issuer_key;
 mod keeper;
 mod log_key;
 mod pace;
@@ -10,6 +12,10 @@ mod setup;
 mod stock;
 mod witness;
 
+pub use chunks::{
+    ChunkFolder, ChunkName, MAX_CHUNK_BYTES, MAX_SHELF_BYTES, Manifest, NO_ISSUER, NO_SUCH_CHUNK, Shelf,
+};
+pub use issuer_key::IssuerCertificate;
 pub use keeper::{MAX_ISSUER_BYTES, MAX_ISSUER_FILES, Seat};
 pub use log_key::{LogKey, is_from_the_issuer, is_from_the_log};
 pub use report::Report;

@@ -24,7 +24,7 @@ impl LogKey {
             .expect("hex is printable")
     }
 
-    /// The same for the issuer. It opens only the routes for the issuer's register.
+    /// The same for the issuer. It opens only the routes for the lines that earlier releases' issuers kept.
     pub fn issuer_token_for(&self, witness: &VerifierKey, plain_text: PlainText) -> BearerToken {
         hex::encode(self.0.sign(issuer_token_message(witness, plain_text).as_bytes()))
             .parse()
@@ -59,10 +59,14 @@ fn carries_signature(
     plain_text: PlainText,
     message: impl Fn(PlainText) -> String,
 ) -> bool {
-    let token = headers.get("authorization").and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    let Some(signature) = token.and_then(|token| hex::decode(token).ok()) else { return false };
+    let Some(signature) = shown_signature(headers) else { return false };
     let is = |kind| Ed25519.is_valid(log.public_key(), message(kind).as_bytes(), &signature);
     is(PlainText::Refused) || plain_text.is_tolerated() && is(PlainText::Tolerated)
+}
+
+/// The bytes of a request's token, if that is in hex.
+pub(crate) fn shown_signature(headers: &HeaderMap) -> Option<Vec<u8>> {
+    hex::decode(headers.get("authorization")?.as_bytes().strip_prefix(b"Bearer ")?).ok()
 }
 
 fn issuer_token_message(witness: &VerifierKey, plain_text: PlainText) -> String {

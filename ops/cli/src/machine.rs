@@ -165,7 +165,9 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
         say!("Its replicas will catch up, and then vote.");
     }
     if machine.nodes().iter().any(|node| node.role == Role::Issuer) {
-        say!("Stop the old issuer for good: whichever starts last shuts the other out.");
+        say!(
+            "Stop the old issuer for good: only one can hold the register, and phones would wait at the other."
+        );
     }
     if must_wait {
         say!("No replica of the ledger runs, so its node has no number yet, and cannot start.");

@@ -52,7 +52,9 @@ pub async fn run(args: Args) -> Result<()> {
             until_told_to_stop(&processes, announce, follow).await
         }
         None => {
-            let cluster = Cluster::new(args.folder.open()?, binaries)?;
+            let deployment = args.folder.open()?;
+            deployment.give_issuers_a_register()?;
+            let cluster = Cluster::new(deployment, binaries)?;
             let startup = become_ready(&cluster, &args.folder);
             until_told_to_stop(cluster.processes(), startup, || cluster.follow_topology()).await
         }
@@ -115,7 +117,7 @@ async fn become_ready(cluster: &Cluster, folder: &Folder) -> Result<()> {
     for relay in deployment.relays()? {
         say!("Phones can call the relay at https://{relay}");
     }
-    if let Some(issuer) = deployment.issuer()? {
+    for issuer in deployment.issuers()? {
         say!("Phones get their tokens at https://{issuer}");
     }
     say!("Ctrl-C stops it. In another terminal:");

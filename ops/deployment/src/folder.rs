@@ -79,9 +79,14 @@ impl Deployment {
         self.read_addresses(FRONTS)
     }
 
-    /// Its issuer, as `host:port`, if uploads need tokens.
+    /// Its issuers, each as `host:port`. Any will do. There are none unless uploads need tokens.
+    pub fn issuers(&self) -> Result<Vec<String>> {
+        self.read_addresses(ISSUER)
+    }
+
+    /// The first of those.
     pub fn issuer(&self) -> Result<Option<String>> {
-        Ok(self.read_addresses(ISSUER)?.into_iter().next())
+        Ok(self.issuers()?.into_iter().next())
     }
 
     /// What makes [credentials](issuer::credential), until the issuer is given an account service.

@@ -43,6 +43,7 @@ mod gateway;
 mod giving_up;
 mod host;
 mod init;
+mod issuers;
 mod kernel;
 mod links;
 mod loopback;

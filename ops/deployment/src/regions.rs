@@ -37,7 +37,7 @@ impl Topology {
         Ok((region.map(str::to_owned), address.to_owned()))
     }
 
-    /// Fails if the loss of one region would stop receipts or releases. There is only one issuer, so that is left out.
+    /// Fails if the loss of one region would stop receipts, releases or tokens.
     pub(crate) fn check_regions(&self) -> Result<()> {
         if !self.has_regions() {
             return Ok(());
@@ -50,8 +50,7 @@ impl Topology {
         }
         for peers in self.nodes().chunk_by(Node::is_peer_of) {
             let (kind, needed) = match (peers[0].role, peers[0].group) {
-                (Role::Issuer, _) => continue,
-                (role @ (Role::Front | Role::Relay), _) => (format!("{role}s"), 1),
+                (role @ (Role::Front | Role::Issuer | Role::Relay), _) => (format!("{role}s"), 1),
                 (Role::Witness, _) => ("witnesses".to_owned(), peers.len() / 2 + 1),
                 (Role::Ledger, _) => ("ledger's replicas".to_owned(), peers.len() / 2 + 1),
                 (_, Some(group)) => (format!("aggregators of group {group}"), peers.len() / 2 + 1),
@@ -107,6 +106,7 @@ mod tests {
             (&["west-ledger"], "would leave 1 of the ledger's replicas, and it takes 2"),
             (&["west-node"], "would leave 1 of the aggregators of group 0, and it takes 2"),
             (&["west-front", "north-front"], "would leave 0 of the fronts"),
+            (&["west-issuer"], "would leave 0 of the issuers"),
             (&["west-relay", "north-relay"], "would leave 0 of the relays"),
         ];
         for (moved, expected) in cases {

@@ -15,12 +15,14 @@ use serde_json::{Map, Value};
 use crate::{MachineFolder, Node, Role, files::read, read_toml};
 
 const GATEWAY_SEEDS: &str = "gateway_seeds";
-/// What `tally role-tokens`, `tally gateway` and `tally machine admit` change.
-const ROTATED: [&str; 9] = [
+/// What `tally role-tokens`, `tally gateway`, `tally migrate` and `tally machine admit` change.
+const ROTATED: [&str; 11] = [
     "token",
     "callers",
     "keeper_credentials",
     "old_tags_before",
+    "register",
+    "other_issuers",
     "plain_text",
     "status_seed",
     "segments_key",

@@ -248,8 +248,9 @@ mod tests {
     #[tokio::test]
     async fn keys_go_to_the_ledger_while_the_clerks_queue_is_full() {
         let folder = tempfile::tempdir().unwrap();
-        let (clerk, _desk) = crate::clerk::tests::with_idle_desk(&folder);
-        while tokio::task::unconstrained(clerk.pause()).now_or_never().is_some() {}
+        let (clerk, _desk) = crate::desk::tests::idle_desk(folder.path());
+        let line = id_table::Fingerprint { name: [1; 8], check: [1; 6] };
+        while clerk.enter(Day(9), line).now_or_never().is_none() {}
 
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let ledger =

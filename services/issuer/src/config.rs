@@ -8,6 +8,7 @@ use protocol::{Day, Hash, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
 use transport::{BearerToken, Callers, Client, RoleToken};
+use witness_client::IssuerCertificate;
 
 use crate::Accounts;
 
@@ -23,9 +24,9 @@ pub struct Config {
     pub folder: PathBuf,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
-    /// The witnesses, by name. They keep copies of the register, as the ledger's replicas do.
+    /// The witnesses, by name. They keep the register.
     pub witnesses: BTreeMap<String, WitnessLink>,
-    /// If there are any, they keep those copies in place of the witnesses. Their order must not change.
+    /// If there are any, they keep it in place of the witnesses. Their order must not change.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keepers: Vec<WitnessLink>,
     /// One for each of those keepers, or else for each witness in the policy's order. A file from a release without TLS gets
@@ -36,7 +37,10 @@ pub struct Config {
     /// `tally role-tokens retire` sets it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub old_tags_before: Option<Day>,
-    /// The issuer's own token, for calling the ledger.
+    /// The `listen_status` of each other issuer. Each must name all the others, or it could forget what those have signed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_issuers: Vec<String>,
+    /// The issuer's own token, for calling the ledger and the other issuers.
     pub token: RoleToken,
     /// Who may call `listen_status`.
     pub callers: Callers,
@@ -53,6 +57,30 @@ pub struct Config {
     pub trust: Trust,
     /// Its PEM files, in order of preference. They are read again when they change.
     pub certificates: Vec<Certificate>,
+    /// Earlier releases wrote none, and `tally migrate` adds it.
+    pub register: Option<RegisterConfig>,
+}
+
+/// How the issuer uses its register at the keepers.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RegisterConfig {
+    /// The secret key with which it signs its votes.
+    pub seed: Seed,
+    /// By which keepers know that key.
+    pub certificate: IssuerCertificate,
+    /// The keepers' own keys, by seat.
+    pub keepers: Vec<Hash>,
+    /// Whether the deployment began with an earlier release, whose lines must be the register's first.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub imports: bool,
+    /// Lines are moved to chunks when they take this much of a keeper's memory. Only tests set it.
+    pub chunk_every_bytes: Option<u64>,
+}
+
+impl RegisterConfig {
+    /// The default of `chunk_every_bytes`.
+    pub const CHUNK_EVERY_BYTES: u64 = 1 << 20;
 }
 
 /// How the issuer calls one keeper, or the witness in whose process that runs.
@@ -65,7 +93,7 @@ pub struct WitnessLink {
     pub token: BearerToken,
 }
 
-/// How the issuer and one keeper know each other over TLS.
+/// How the issuer and one keeper know each other over TLS, for the lines of earlier releases.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeeperCredential {
@@ -76,7 +104,7 @@ pub struct KeeperCredential {
 }
 
 impl Config {
-    /// Those that keep copies of the register, beside the ledger, each with a client.
+    /// The keepers by seat, each with a client for the lines of earlier releases.
     pub(crate) fn keeper_clients(&self) -> Result<Vec<(&WitnessLink, Client)>> {
         let link =
             |name: &str| self.witnesses.get(name).with_context(|| format!("add {name} to `witnesses`"));

@@ -3,25 +3,24 @@
 use std::{sync::Arc, time::Duration};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE};
-use hint::Conflict;
+use hint::{Conflict, Hint};
 use http::{
     HeaderValue, Method, Request, Response, StatusCode,
     header::{CACHE_CONTROL, CONTENT_TYPE},
 };
-use id_table::Use;
 use protocol::{Day, RSA_BYTES, RunLength, TOKENS_PATH, TokenRequest};
 use serde_json::json;
 use serving::{Drain, Outcomes, RequestBody, Site, refusal};
 use tokio::{sync::Semaphore, time::timeout};
 use transport::{Bytes, Health, Metrics, Problem, read_body};
 
-use crate::{RunKey, accounts::Doorman, calendar::Calendar, clerk::Clerk, line::Line};
+use crate::{RunKey, accounts::Doorman, calendar::Calendar, clerk::Clerk, contents::Verdict, line::Line};
 
 const DIRECTORY_PATH: &str = "/.well-known/private-token-issuer-directory";
-/// Requests that may be waiting for the account service or the disk.
+/// Requests that may be waiting for the account service or a commit.
 const MAX_WAITING: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-const DISK_TIMEOUT: Duration = Duration::from_secs(5);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A first token, one from the spare line, the same again, the refusals that an operator should tell apart, and all others.
 const OUTCOMES: [&str; 9] = [
     "issued",
@@ -78,17 +77,13 @@ impl Counter {
         let account = self.doorman.account(&head.headers).await?;
         let line = Line::of(&account, run, self.calendar.length);
         let entered = self.clerk.enter(run, key.fingerprint(line, &request.blinded));
-        let outcome = match timeout(DISK_TIMEOUT, entered).await.ok().flatten().ok_or_else(overloaded)? {
-            (Use::First, _) if matches!(line, Line::Spare(_)) => "issued_to_new_handset",
-            (Use::First, _) => "issued",
-            (Use::Retry, _) => "repeated",
-            (Use::Second, Some(check)) if key.was_checked_as(&request.blinded, check) => "repeated",
-            (Use::Second, check) => {
-                let conflict = Conflict::new(check.map(|check| key.hint(line, check)));
-                let mut response = respond("application/problem+json", "no-store", conflict.body().into());
-                *response.status_mut() = StatusCode::CONFLICT;
-                return Ok(("already_issued", response));
-            }
+        let outcome = match timeout(COMMIT_TIMEOUT, entered).await.ok().flatten().ok_or_else(overloaded)? {
+            Verdict::First if matches!(line, Line::Spare(_)) => "issued_to_new_handset",
+            Verdict::First => "issued",
+            Verdict::Retry => "repeated",
+            Verdict::Second(check) if key.was_checked_as(&request.blinded, check) => "repeated",
+            Verdict::Second(check) => return Ok(already_issued(Some(key.hint(line, check)))),
+            Verdict::Disputed => return Ok(already_issued(None)),
         };
         let signature = Bytes::copy_from_slice(&key.blind_sign(&request.blinded).ok_or_else(no_key)?);
         Ok((outcome, respond("application/private-token-response", "no-store", signature)))
@@ -159,7 +154,7 @@ impl Health for Counter {
         !self.drain.has_begun()
             && self.calendar.is_complete()
             && self.calendar.accounts_are_current()
-            && self.clerk.can_record()
+            && self.clerk.lacks().is_none()
             && !self.clerk.disk_hangs()
     }
 
@@ -173,6 +168,7 @@ impl Health for Counter {
             "Runs of days whose key on the ledger is from none of its seeds.",
             foreign,
         );
+        self.clerk.measure(metrics);
         self.outcomes.measure(metrics, "token_requests_total", "Requests for tokens, by answer.");
     }
 }
@@ -182,6 +178,12 @@ fn respond(content_type: &'static str, cache_control: &'static str, body: Bytes)
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static(cache_control));
     response
+}
+
+fn already_issued(hint: Option<Hint>) -> (&'static str, Response<Bytes>) {
+    let mut response = respond("application/problem+json", "no-store", Conflict::new(hint).body().into());
+    *response.status_mut() = StatusCode::CONFLICT;
+    ("already_issued", response)
 }
 
 fn unprocessable(detail: impl ToString) -> Problem {

@@ -1,5 +1,5 @@
-//! This keeper's copy of the issuer's register. It lets the issuer sign while any of the ledger's replicas are down, and
-//! still forget nobody if it then loses its disk (`issuer/src/copies.rs`).
+//! This keeper's copy of the files in which earlier releases' issuers kept their lines. It may be upgraded weeks before the issuer,
+//! which then imports them (`issuer/src/import.rs`).
 //!
 //! A line is a keyed hash, which tells a keeper nothing of the account. Every route needs the issuer's token.
 
@@ -25,11 +25,12 @@ struct Shared {
     log: VerifierKey,
     own: VerifierKey,
     plain_text: PlainText,
+    registers: Option<register::Server>,
     /// They are opened at the first request.
     files: Arc<Mutex<(PathBuf, Option<IssuanceLog>)>>,
 }
 
-pub(crate) fn router(setup: &KeeperSetup) -> Router {
+pub(crate) fn router(setup: &KeeperSetup, registers: Option<register::Server>) -> Router {
     let files = Mutex::new((setup.folder.join("issuer"), None)).into();
     Router::new()
         .route("/v1/registers", get(lengths))
@@ -39,6 +40,7 @@ pub(crate) fn router(setup: &KeeperSetup) -> Router {
             log: setup.log.clone(),
             own: setup.key.clone(),
             plain_text: setup.plain_text,
+            registers,
             files,
         })
 }
@@ -67,6 +69,14 @@ async fn append(
     body: Body,
 ) -> Result<(), Problem> {
     let (shared, name) = (shared.for_issuer(&headers)?, parse(&name)?);
+    // A vote comes back to an empty disk, and the importer's term does not.
+    if shared.registers.as_ref().is_some_and(|it| it.voted(register::Name::ISSUER).is_some()) {
+        return Err(Problem::new(
+            StatusCode::CONFLICT,
+            "imported",
+            "a later release's issuer has taken over",
+        ));
+    }
     let lines = read_body(body, IssuanceLog::PAGE_BYTES, BODY_TIMEOUT).await?;
     let append = move |files: &IssuanceLog| {
         let mut lengths = files.lengths();

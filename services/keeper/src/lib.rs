@@ -6,9 +6,12 @@
 //!
 //! | Request | Needs | Answer |
 //! |---|---|---|
-//! | `/v1/registers…` | The issuer's token | Keeps a copy of the issuer's register |
-//! | `POST /register` | The key of the log, of the nodes or of a peer | Any request of the `register` crate, which has its client |
+//! | `/v1/issuer-key`, `/v1/chunks…`, `/v1/shelf…` | See `witness-client` | Keeps the issuers' key and their older lines |
+//! | `/v1/registers…` | The issuer's token | Keeps an earlier release's lines, until the issuer has imported them |
+//! | `POST /register` | The key of the log, of the nodes, of the issuers or of a peer | Any request of the `register` crate, which has its client |
 
+mod issuer_chunks;
+mod issuer_key;
 mod issuer_lines;
 mod registers;
 mod server;
@@ -24,5 +27,6 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Opens a keeper's files, which blocks, and returns its routes. It is a [`witness_client::MountKeeper`].
 pub fn routes(setup: KeeperSetup) -> Result<Router> {
-    Ok(registers::router(&setup)?.merge(issuer_lines::router(&setup)))
+    let (routes, registers) = registers::mount(&setup)?.unzip();
+    Ok(routes.unwrap_or_default().merge(issuer_lines::router(&setup, registers)))
 }

@@ -4,21 +4,24 @@ use std::{convert::Infallible, future::ready, pin::pin, sync::Arc, time::Duratio
 
 use anyhow::Result;
 use axum::{Extension, Router, extract::Request, middleware::map_request};
-use register::{Owner, Seat, Seats, Server, Setup, Status};
+use register::{Name, Owner, Seat, Seats, Server, Setup, Status, VACANT};
 use tokio::{
+    sync::watch,
     task::JoinSet,
     time::{sleep, timeout},
 };
 use transport::Problem;
-use witness_client::{DiskProblems, KeeperSetup};
+use witness_client::{DiskProblems, KeeperSetup, Shelf};
+
+use crate::{issuer_chunks::Chunks, issuer_key::IssuerKey};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 const TEST_THE_DISK_EVERY: Duration = Duration::from_secs(1);
 
 /// There is no route unless there are four or six keepers. The ledger's key is the log's.
-pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
+pub(crate) fn mount(setup: &KeeperSetup) -> Result<Option<(Router, Server)>> {
     if Seats::of(setup.seats.len()).is_none() {
-        return Ok(Router::new());
+        return Ok(None);
     }
     let seat = |seat: &witness_client::Seat| Seat { key: (&seat.key).into(), address: seat.address.clone() };
     let aggregators = setup.segments_key.map(|key| (Owner::Aggregator, key.into()));
@@ -28,6 +31,8 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
         seats: setup.seats.iter().map(seat).collect(),
         owners: [(Owner::Ledger, (&setup.log).into())].into_iter().chain(aggregators).collect(),
     })?;
+    let key = IssuerKey::open(setup, server.clone());
+    let chunks = Chunks::new(setup, key.clone());
     let (mut tasks, mut problem, shown) = (JoinSet::new(), server.disk_problem(), setup.problems.clone());
     tasks.spawn(async { match work.await {} });
     tasks.spawn(async move {
@@ -36,16 +41,13 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
         }
     });
     tasks.spawn(watch_for_a_hung_disk(server.clone(), setup.problems.clone()));
-    let (joiner, joining) = (server.clone(), setup.is_joining.clone());
-    joining.send_replace(true);
-    tasks.spawn(async move {
-        // A keeper that finds its file damaged joins again.
-        loop {
-            let is_joining = joiner.status() != Status::Ready;
-            joining.send_replace(is_joining);
-            sleep(if is_joining { LOOK_AGAIN_AFTER } else { TEST_THE_DISK_EVERY }).await;
-        }
-    });
+    let peers = setup.seats.iter().filter(|seat| seat.key != setup.key && seat.address != VACANT);
+    let peers = Vec::from_iter(peers.map(|seat| Shelf::new(seat.client(), &seat.address)));
+    for peer in &peers {
+        tasks.spawn(key.clone().learn_from(peer.clone()));
+    }
+    setup.is_joining.send_replace(true);
+    tasks.spawn(catch_up(server.clone(), chunks.clone(), peers, setup.is_joining.clone()));
     // An answer would only wait, and the caller would not learn why.
     let problem = server.disk_problem();
     let require_disk = map_request(move |request: Request| {
@@ -53,7 +55,27 @@ pub(crate) fn router(setup: &KeeperSetup) -> Result<Router> {
         ready(problem.borrow().is_none().then_some(request).ok_or_else(refusal))
     });
     // The tasks end when the routes are dropped.
-    Ok(server.routes().route_layer(require_disk).layer(Extension(Arc::new(tasks))))
+    let routes = server.routes().route_layer(require_disk).merge(key.routes()).merge(chunks.routes());
+    Ok(Some((routes.layer(Extension(Arc::new(tasks))), server)))
+}
+
+/// Says whether the keeper still lacks any of its peers' registers or chunks. One that finds its file damaged joins again.
+async fn catch_up(server: Server, chunks: Arc<Chunks>, peers: Vec<Shelf>, joining: watch::Sender<bool>) {
+    let mut refilled = None;
+    loop {
+        while server.status() != Status::Ready {
+            joining.send_replace(true);
+            refilled = None;
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+        // Only a new ballot names new chunks. One may have been put here just before this disk was lost.
+        let ballot = Some(server.voted(Name::ISSUER).map(|vote| vote.ballot));
+        if ballot != refilled && chunks.refill(&peers, &server).await.unwrap_or(false) {
+            refilled = ballot;
+            joining.send_replace(false);
+        }
+        sleep(TEST_THE_DISK_EVERY).await;
+    }
 }
 
 /// A write that hangs gives no error. But every answer waits for the writes before it.

@@ -1,5 +1,5 @@
-//! This replica's copy of the issuer's register. It is no part of the replicated state: the issuer itself sends its lines
-//! to every replica, and fills one that has lost them (`issuer/src/copies.rs`).
+//! This replica's copy of the files in which earlier releases' issuers kept their lines, until the issuer has imported them
+//! (`issuer/src/import.rs`). It is no part of the replicated state.
 
 use std::{
     io,

@@ -41,8 +41,8 @@ def https(deployment: Deployment) -> Https:
 
 def issuer(deployment: Deployment, credential: Callable[[], str]) -> Https | None:
     """HTTPS to the issuer, if the deployment has one. `credential` is asked for the account's before each request."""
-    address = deployment.issuer_address()
-    return None if address is None else _Connection([address], deployment.authorities(), credential)
+    addresses = deployment.issuer_addresses()
+    return _Connection(addresses, deployment.authorities(), credential) if addresses else None
 
 
 class _Connection(Https):

@@ -194,7 +194,7 @@ impl Shared {
             let line = |address| self.dialer.line(address, TIMEOUT);
             let open = lines.get_or_insert_with(|| TokenLines {
                 front: line(&self.front),
-                issuer: line(&accounts.issuer),
+                issuer: line(&accounts.issuers[0]),
             });
             match self.try_for_tokens(phone, accounts, account, open).await {
                 Err(why) if why.advice() == Advice::Retry && Instant::now() < deadline => {

@@ -1,11 +1,13 @@
 //! The issuer of a real deployment: one token for each account and run of days, whatever happens to it.
 
+mod copies;
 mod handsets;
+mod standby;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
-    path::Path,
+    path::PathBuf,
     process::Command,
     sync::{
         Mutex,
@@ -15,18 +17,18 @@ use std::{
 };
 
 use deployment::{
-    Binaries, Cluster, MachineFolder, Options, Process, Role, Service, Shape, Topology, init, read_toml,
+    Binaries, Cluster, Deployment, MachineFolder, Options, Process, Role, Service, Shape, Topology, init,
+    read_toml,
 };
 use fleet::VolatileDisks;
 use futures_util::future::join_all;
-use platform::{ClockPlan, FencingToken, IssuanceLog, RegisterName, Seed};
+use platform::{ClockPlan, Seed};
 use power_cut::{Survivors, Syncs};
 use protocol::{Day, IssuerKey, LogPosition, RSA_BYTES, RunLength, TokenRequest};
-use tokio::{
-    sync::mpsc,
-    time::{sleep, timeout},
-};
+use register::{Ballot, Keepers, Name, Owner, ProcessId};
+use tokio::time::{sleep, timeout};
 use transport::{BearerToken, Bytes, Client, Method, StatusCode};
+use witness_client::{ChunkFolder, ChunkName};
 
 use crate::{
     monitoring::until_answers,
@@ -54,12 +56,15 @@ impl Office {
 
     /// Nothing is started.
     fn made(days_per_token: RunLength) -> Self {
+        Self::made_of(|topology| topology, Options { days_per_token, ..Options::default() })
+    }
+
+    fn made_of(extend: fn(Topology) -> Topology, options: Options<'_>) -> Self {
         let site = Site::empty();
         ClockPlan::starting_now(DAY.slots().start.time(), 10.0).write(site.path("clock.json")).unwrap();
         let topology = Topology::local(Shape { tokens: true, ..Shape::default() }, &site.loopback.address());
-        let options =
-            Options { clock_plan: Some(site.path("clock.json")), days_per_token, ..Options::default() };
-        let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+        let options = Options { clock_plan: Some(site.path("clock.json")), ..options };
+        let deployment = init(&extend(topology), site.path("tally-local"), options).unwrap();
         let https = Client::tls(deployment.tls().unwrap());
         Self { cluster: Cluster::new(deployment, Binaries::beside(TALLY)).unwrap(), https, site }
     }
@@ -71,6 +76,48 @@ impl Office {
 
     fn issuer(&self) -> &Process {
         self.cluster.process("issuer-1").unwrap()
+    }
+
+    fn keepers(&self) -> [&Process; 4] {
+        ["witness-1", "witness-2", "witness-3", "witness-4"].map(|name| self.cluster.process(name).unwrap())
+    }
+
+    /// It takes effect when the issuers next start.
+    fn chunk_every(&self, bytes: u64) {
+        for issuer in self.cluster.with_role(Role::Issuer) {
+            let path = self.cluster.deployment().machine(&issuer.node().machine).config(Role::Issuer);
+            let mut config: issuer::Config = read_toml(&path).unwrap();
+            config.register.as_mut().unwrap().chunk_every_bytes = Some(bytes);
+            fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+        }
+    }
+
+    /// Calls the keepers with the issuers' key.
+    fn as_an_issuer(&self) -> Keepers {
+        let config: issuer::Config =
+            read_toml(&self.cluster.deployment().machine("issuer-1").config(Role::Issuer)).unwrap();
+        let register = config.register.unwrap();
+        let seat = |(key, keeper): (&protocol::Hash, &Process)| register::Seat {
+            key: (*key).into(),
+            address: keeper.node().address(Service::Main),
+        };
+        let seats = Vec::from_iter(register.keepers.iter().zip(self.keepers()).map(seat));
+        Keepers::of_owner(&seats, Owner::Issuer, register.seed.bytes()).unwrap()
+    }
+
+    /// Has the keepers in `seats` promise a ballot that is far above any other, as to an issuer that then dies.
+    async fn promise(&self, seats: &[usize], number: u64) {
+        let keepers = self.as_an_issuer();
+        let ballot = keepers.keys().sign_ballot(Name::ISSUER, Ballot { number, process: ProcessId(1) });
+        for &seat in seats {
+            until(async || {
+                let answer =
+                    keepers.call(seat, &register::Request::Promise(Name::ISSUER, ballot)).await.ok()?;
+                matches!(answer.outcome, register::Outcome::Holds(_) | register::Outcome::Outbid(_))
+                    .then_some(())
+            })
+            .await;
+        }
     }
 
     /// Stops the issuer, the front and the ledger, and empties their disks.
@@ -93,7 +140,17 @@ impl Office {
 
     /// The signature, or the status of a refusal, or 0 for no answer.
     async fn post(&self, credential: BearerToken, day: Day, request: Vec<u8>) -> Result<Bytes, u16> {
-        let (address, path) = (self.issuer().node().address(Service::Main), format!("/v1/tokens/{}", day.0));
+        self.post_at(self.issuer(), credential, day, request).await
+    }
+
+    async fn post_at(
+        &self,
+        issuer: &Process,
+        credential: BearerToken,
+        day: Day,
+        request: Vec<u8>,
+    ) -> Result<Bytes, u16> {
+        let (address, path) = (issuer.node().address(Service::Main), format!("/v1/tokens/{}", day.0));
         let client = self.https.clone().with_token(credential);
         let answer =
             client.call(Method::POST, &address, &path, request.into(), PATIENCE).await.or(Err(0u16))?;
@@ -102,9 +159,13 @@ impl Office {
 
     /// Asks until the answer is final.
     async fn ask(&self, account: &str, day: Day, request: &[u8]) -> Result<Bytes, u16> {
+        self.ask_at(self.issuer(), account, day, request).await
+    }
+
+    async fn ask_at(&self, issuer: &Process, account: &str, day: Day, request: &[u8]) -> Result<Bytes, u16> {
         let credential = self.cluster.deployment().credential(account).unwrap();
         until(async || {
-            let answer = self.post(credential.clone(), day, request.to_vec()).await;
+            let answer = self.post_at(issuer, credential.clone(), day, request.to_vec()).await;
             (!matches!(answer, Err(0 | 503))).then_some(answer)
         })
         .await
@@ -124,15 +185,7 @@ impl Office {
     }
 
     async fn metrics(&self) -> String {
-        let client = Client::holding(self.cluster.deployment().operator_token().unwrap().for_metrics());
-        let address = self.issuer().node().address(Service::Status);
-        let answer = client.call(Method::GET, &address, "/metrics", Bytes::new(), PATIENCE).await.unwrap();
-        String::from_utf8(answer.body.into()).unwrap()
-    }
-
-    /// The issuer's files for `day`, one after another.
-    fn register(&self, day: Day) -> Vec<u8> {
-        register_in(&self.issuer().data_folder(), day)
+        metrics_of(self.cluster.deployment(), self.issuer()).await.unwrap()
     }
 
     fn restart_with(&self, seeds: impl FnOnce(Vec<Seed>) -> Vec<Seed>) {
@@ -149,11 +202,59 @@ fn request(key: &IssuerKey, which: u8) -> Vec<u8> {
     TokenRequest { key: key.short_id(), blinded: [which + 1; RSA_BYTES] }.bytes()
 }
 
-fn register_in(folder: &Path, day: Day) -> Vec<u8> {
-    let files = fs::read_dir(folder).into_iter().flatten().flatten();
-    let files =
-        files.filter(|file| file.file_name().to_string_lossy().starts_with(&format!("day-{}-", day.0)));
-    files.flat_map(|file| fs::read(file.path()).unwrap_or_default()).collect()
+async fn metrics_of(deployment: &Deployment, issuer: &Process) -> Option<String> {
+    let client = Client::holding(deployment.operator_token().unwrap().for_metrics());
+    let address = issuer.node().address(Service::Status);
+    let answer = client.call(Method::GET, &address, "/metrics", Bytes::new(), PATIENCE).await.ok()?;
+    String::from_utf8(answer.body.into()).ok()
+}
+
+pub async fn is_holder(deployment: &Deployment, issuer: &Process) -> bool {
+    metrics_of(deployment, issuer).await.is_some_and(|it| it.contains("tally_issuer_is_holder 1"))
+}
+
+fn chunk_files(node: &Process) -> Vec<(ChunkName, PathBuf)> {
+    let files = fs::read_dir(node.data_folder().join(ChunkFolder::NAME)).into_iter().flatten().flatten();
+    files.filter_map(|file| Some((ChunkName::parse(file.file_name().to_str()?)?, file.path()))).collect()
+}
+
+fn register_file(node: &Process) -> PathBuf {
+    node.data_folder().join("registers")
+}
+
+/// The lines for `run` on the disk of an issuer or a keeper, in its register or in any chunk.
+pub fn lines_of(node: &Process, run: Day) -> BTreeSet<[u8; 14]> {
+    let stored = register::Disk::parse(&fs::read(register_file(node)).unwrap_or_default()).unwrap().0;
+    let contents = issuer::Contents::of(&stored.entries(Name::ISSUER).unwrap().unwrap_or_default()).unwrap();
+    let mut lines = BTreeSet::from_iter(contents.lines().filter(|it| it.0 == run).map(|it| it.1.to_bytes()));
+    for (_, path) in chunk_files(node).into_iter().filter(|(name, _)| name.run == run.0) {
+        lines.extend(fs::read(path).unwrap_or_default().get(1..).unwrap_or_default().as_chunks::<14>().0);
+    }
+    lines
+}
+
+/// Stops an issuer or a keeper, and takes from its disk all that it had of any register.
+fn forget(node: &Process) {
+    node.kill();
+    for name in ["registers", "issuer-key"] {
+        _ = fs::remove_file(node.data_folder().join(name));
+    }
+    _ = fs::remove_dir_all(node.data_folder().join(ChunkFolder::NAME));
+}
+
+/// An old copy of the registers of an issuer or a keeper.
+struct Backup<'a>(&'a Process, Vec<u8>);
+
+impl<'a> Backup<'a> {
+    fn of(node: &'a Process) -> Self {
+        Self(node, fs::read(register_file(node)).unwrap())
+    }
+
+    /// It stops the node.
+    fn restore(&self) {
+        self.0.kill();
+        fs::write(register_file(self.0), &self.1).unwrap();
+    }
 }
 
 fn ahead(days: i32) -> Day {
@@ -209,8 +310,8 @@ async fn racing_requests_get_one_token_for_each_account_while_the_issuer_crashes
         assert!(answers.iter().all(|answer| matches!(answer, Ok(_) | Err(409))), "{answers:?}");
         assert_eq!(race(account).await, answers);
     }
-    let register = office.register(DAY);
-    assert!(!register.is_empty());
+    assert_eq!(lines_of(office.issuer(), DAY).len(), ACCOUNTS);
+    let register = fs::read(register_file(office.issuer())).unwrap();
     let log = fs::read_to_string(office.issuer().log_path()).unwrap();
     for text in [String::from_utf8_lossy(&register).into(), log, office.metrics().await] {
         assert!(!text.contains("account-") && !text.contains(&hex::encode("account-")));
@@ -222,7 +323,7 @@ async fn a_power_cut_just_after_a_signature_gives_no_account_a_second_token() {
     const AT_ONCE: usize = 8;
     let office = Office::open().await;
     let (keys, issuer) = (office.keys().await, office.issuer());
-    // The ledger's and the witnesses' power goes too, or their copies would make good whatever the issuer had not synced.
+    // The ledger's and the witnesses' power goes too, or the witnesses' copies would make good whatever the issuer had not synced.
     let replicas: Vec<_> = office.cluster.with_role(Role::Ledger).collect();
     let witnesses: Vec<_> = office.cluster.with_role(Role::Witness).collect();
     let all = [&[issuer], &replicas[..], &witnesses[..]].concat();
@@ -296,7 +397,9 @@ async fn an_issuer_whose_disk_hangs_is_not_ready_and_status_names_hung_disks_fir
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_bad_request_costs_no_token_and_days_follow_the_witnesses() {
-    let office = Office::open().await;
+    let office = Office::made(RunLength::ONE_DAY);
+    office.chunk_every(400);
+    office.start().await;
     let keys = office.keys().await;
     assert_eq!(
         office.site.ok("credential zoe").trim(),
@@ -331,10 +434,8 @@ async fn a_bad_request_costs_no_token_and_days_follow_the_witnesses() {
     assert!(office.ask("zoe", ahead(5), &request(&keys[&ahead(5)], 0)).await.is_ok());
     assert_eq!(office.ask("zoe", ahead(1), &request(&keys[&ahead(1)], 0)).await, Err(409));
     assert_eq!(office.ask("zoe", DAY, &good).await, Err(404));
-    assert!(office.register(DAY).is_empty());
-    for replica in office.cluster.with_role(Role::Ledger) {
-        until(async || register_in(&replica.data_folder().join("issuer"), DAY).is_empty().then_some(()))
-            .await;
+    for node in office.keepers().into_iter().chain([office.issuer()]) {
+        until(async || lines_of(node, DAY).is_empty().then_some(())).await;
     }
 }
 
@@ -566,26 +667,25 @@ async fn trial_accounts_that_never_ran_earn_no_token_when_the_first_configuratio
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_issuer_whose_disk_is_empty_old_or_damaged_gives_no_account_a_second_token() {
-    let office = Office::open().await;
-    let (keys, issuer) = (office.keys().await, office.issuer());
+    let office = Office::made(RunLength::ONE_DAY);
+    office.chunk_every(600);
+    office.start().await;
+    let (keys, issuer, keepers) = (office.keys().await, office.issuer(), office.keepers());
     let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
-    let replicas: Vec<_> = office.cluster.with_role(Role::Ledger).collect();
     let mut signed = Vec::new();
-    for (round, replica) in replicas.iter().enumerate() {
-        // One replica misses the account, and has lost all that it had.
-        replica.kill();
-        fs::remove_dir_all(replica.data_folder()).unwrap();
-        let account = format!("account-{round}");
+    for (round, keeper) in keepers.into_iter().enumerate() {
+        // One keeper misses the account, and has lost all that it had.
+        forget(keeper);
+        let (account, before) = (format!("account-{round}"), Backup::of(issuer));
         signed.push((office.ask(&account, DAY, &first).await.unwrap(), account));
         issuer.kill();
-        replica.start().unwrap();
-        for file in fs::read_dir(issuer.data_folder()).unwrap().flatten() {
-            match (file.file_name().to_string_lossy().starts_with("day-"), round) {
-                (_, 0) => fs::remove_file(file.path()).unwrap(),
-                (true, 1) => fs::write(file.path(), []).unwrap(),
-                (true, _) => fs::write(file.path(), [0; 16]).unwrap(),
-                (false, _) => {}
-            }
+        keeper.start().unwrap();
+        let files = chunk_files(issuer).into_iter().map(|it| it.1).chain([register_file(issuer)]);
+        match round {
+            0 => forget(issuer),
+            1 => files.for_each(|file| fs::write(file, []).unwrap()),
+            2 => files.for_each(|file| fs::write(file, [0; 16]).unwrap()),
+            _ => before.restore(),
         }
         issuer.start().unwrap();
         for (signature, account) in &signed {
@@ -596,52 +696,70 @@ async fn an_issuer_whose_disk_is_empty_old_or_damaged_gives_no_account_a_second_
             );
             assert_eq!(office.ask(account, DAY, &first).await.as_ref(), Ok(signature));
         }
-        let copy = || register_in(&replica.data_folder().join("issuer"), DAY);
-        let is_refilled = || copy().len() == signed.len() * IssuanceLog::LINE_BYTES;
-        until(async || is_refilled().then_some(())).await;
+        until(async || {
+            (lines_of(keeper, DAY).len() == signed.len() && !chunk_files(keeper).is_empty()).then_some(())
+        })
+        .await;
         office.cluster.wait_until_ready(PATIENCE).await.unwrap();
     }
 
-    // What neither all the replicas nor a quorum of the witnesses could keep is not signed.
-    replicas[1].kill();
-    office.cluster.with_role(Role::Witness).skip(2).for_each(|witness| witness.kill());
+    // What no quorum of the keepers could keep is not signed.
+    keepers[2..].iter().for_each(|keeper| keeper.kill());
     let credential = office.cluster.deployment().credential("late").unwrap();
     assert_eq!(office.post(credential, DAY, first.clone()).await, Err(503));
-    replicas[1].start().unwrap();
+    keepers[2].start().unwrap();
     assert!(office.ask("late", DAY, &first).await.is_ok());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_issuer_that_loses_its_disk_with_one_of_the_ledgers_forgets_nobody() {
+async fn an_issuer_whose_disk_goes_back_with_a_keepers_forgets_nobody() {
     let office = Office::open().await;
     let (keys, issuer) = (office.keys().await, office.issuer());
     let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
-    let replicas: Vec<_> = office.cluster.with_role(Role::Ledger).collect();
-    let [harmed, slow, absent] = replicas[..] else { panic!("the ledger has three replicas") };
+    let [absent, harmed, slow, slower] = office.keepers();
+    office.ask("max", DAY, &first).await.unwrap();
     absent.kill();
+    let before = [issuer, harmed].map(Backup::of);
     let signature = office.ask("zoe", DAY, &first).await.unwrap();
-    [issuer, harmed, slow].iter().for_each(|node| node.kill());
+    [slow, slower].iter().for_each(|node| node.kill());
     // These two are put back to before the account came, which leaves no trace.
-    for folder in [issuer.data_folder(), harmed.data_folder().join("issuer")] {
-        let files = fs::read_dir(folder).unwrap().flatten();
-        let files = files.filter(|file| file.file_name().to_string_lossy().starts_with("day-"));
-        files.for_each(|file| fs::remove_file(file.path()).unwrap());
-    }
+    before.iter().for_each(Backup::restore);
     [harmed, absent, issuer].iter().for_each(|node| node.start().unwrap());
     let meanwhile = timeout(Duration::from_secs(5), office.ask("zoe", DAY, &second)).await;
-    assert!(!matches!(meanwhile, Ok(Ok(_))), "a second token, while the last copy was away");
+    assert!(!matches!(meanwhile, Ok(Ok(_))), "a second token, while the last copies were away");
     slow.start().unwrap();
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
 
-    // A replica that is down holds up no start.
-    office.cluster.wait_until_ready(PATIENCE).await.unwrap();
-    slow.kill();
+    // A keeper or a replica that is down holds up no start.
+    office.cluster.process("ledger-2").unwrap().kill();
     office.ask("ann", DAY, &first).await.unwrap();
-    issuer.kill();
-    fs::remove_dir_all(issuer.data_folder()).unwrap();
+    forget(issuer);
     issuer.start().unwrap();
     for account in ["zoe", "ann"] {
+        assert_eq!(office.ask(account, DAY, &second).await, Err(409));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_remembers_what_all_the_keepers_have_forgotten_and_tells_them_again() {
+    let office = Office::made(RunLength::ONE_DAY);
+    office.chunk_every(1000);
+    office.start().await;
+    let (keys, issuer) = (office.keys().await, office.issuer());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    office.ask("ann", DAY, &first).await.unwrap();
+    until(async || chunk_files(issuer).pop()).await;
+    office.ask("zoe", DAY, &first).await.unwrap();
+    issuer.kill();
+    office.keepers().into_iter().for_each(forget);
+    office.cluster.start_all().unwrap();
+    for keeper in office.keepers() {
+        until(async || (lines_of(keeper, DAY).len() == 2).then_some(())).await;
+    }
+    forget(issuer);
+    issuer.start().unwrap();
+    for account in ["ann", "zoe"] {
         assert_eq!(office.ask(account, DAY, &second).await, Err(409));
     }
 }
@@ -653,7 +771,7 @@ async fn after_a_power_cut_the_issuer_waits_for_no_minority_that_is_gone_and_for
     let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
     let [replicas, witnesses] =
         [Role::Ledger, Role::Witness].map(|it| Vec::from_iter(office.cluster.with_role(it)));
-    // In each role the first misses the account, the second forgets it, and the third never returns.
+    // The first witness misses the account, the second forgets it, and the third never returns. Nor does a replica.
     [replicas[0], witnesses[0]].iter().for_each(|node| node.kill());
     let signature = office.ask("zoe", DAY, &first).await.unwrap();
     issuer.kill();
@@ -664,9 +782,7 @@ async fn after_a_power_cut_the_issuer_waits_for_no_minority_that_is_gone_and_for
     let others = [replicas[0], replicas[1], witnesses[0], witnesses[1], witnesses[3]];
     others.iter().for_each(|node| node.kill());
     fs::remove_dir_all(issuer.data_folder()).unwrap();
-    for node in [replicas[1], witnesses[1]] {
-        fs::remove_dir_all(node.data_folder().join("issuer")).unwrap();
-    }
+    forget(witnesses[1]);
     others.iter().chain([&issuer]).for_each(|node| node.start().unwrap());
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
@@ -706,16 +822,13 @@ impl Spare {
     }
 }
 
-/// The issuer freezes, another starts from its configuration, and the first thaws. With `bad_disks`, one replica and one
-/// witness never hear of the second issuer, and one more of each forgets it.
+/// The issuer freezes, another starts from its configuration, and the first thaws. With `bad_disks`, one keeper never
+/// hears of the second issuer, and one more forgets it.
 async fn an_issuer_is_replaced_while_it_is_frozen(bad_disks: bool) {
     let office = Office::open().await;
     let (keys, old) = (office.keys().await, office.issuer());
     let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
-    let [absent, forgetful] = [0, 1].map(|place| {
-        let nodes = [Role::Ledger, Role::Witness].map(|it| office.cluster.with_role(it).nth(place).unwrap());
-        if bad_disks { nodes.to_vec() } else { Vec::new() }
-    });
+    let [absent, forgetful] = [0, 1].map(|seat| bad_disks.then_some(office.keepers()[seat]));
     office.ask("ann", DAY, &first).await.unwrap();
     old.pause();
 
@@ -727,29 +840,26 @@ async fn an_issuer_is_replaced_while_it_is_frozen(bad_disks: bool) {
         // So that it refills nobody.
         new.process.pause();
     }
-    for node in &forgetful {
-        node.kill();
-        fs::remove_dir_all(node.data_folder().join("issuer")).unwrap();
-    }
+    forgetful.into_iter().for_each(forget);
     absent.iter().chain(&forgetful).for_each(|node| node.start().unwrap());
 
     old.resume();
     let credential = office.cluster.deployment().credential("zoe").unwrap();
-    until(async || {
-        let said =
-            office.site.run("status").err().filter(|said| said.contains("another issuer has taken over"));
-        let answer = office.post(credential.clone(), DAY, second.clone()).await;
-        assert!(matches!(answer, Err(0 | 503)), "a second token");
-        said
-    })
-    .await;
-    until_answers(old.node(), "/readyz", StatusCode::SERVICE_UNAVAILABLE).await;
     if !bad_disks {
+        until(async || {
+            let said =
+                office.site.run("status").err().filter(|said| said.contains("another issuer has taken over"));
+            let answer = office.post(credential.clone(), DAY, second.clone()).await;
+            assert!(matches!(answer, Err(0 | 503)), "a second token");
+            said
+        })
+        .await;
+        until_answers(old.node(), "/readyz", StatusCode::SERVICE_UNAVAILABLE).await;
         until(async || new.signs(&office, "max", &first).await.then_some(())).await;
+        new.process.pause();
     }
 
-    // A restart takes the register back.
-    old.restart().unwrap();
+    // It takes the register back from one that is silent.
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert!(office.ask("eve", DAY, &first).await.is_ok());
     new.process.resume();
@@ -763,7 +873,7 @@ async fn an_issuer_that_was_replaced_while_it_was_frozen_gives_no_second_token()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replaced_issuer_stays_shut_out_though_a_minority_of_the_keepers_forget_its_successor() {
+async fn a_replaced_issuer_gives_no_second_token_though_a_minority_of_the_keepers_forget_its_successor() {
     an_issuer_is_replaced_while_it_is_frozen(true).await;
 }
 
@@ -791,58 +901,31 @@ async fn of_two_issuers_that_start_at_once_one_serves_and_no_account_gets_two_to
     .await;
 }
 
-/// Its term is far ahead of the clock, as when that has since been set back. Only one replica hears it, and does not answer the next start.
+/// Only one keeper has heard that start, and it does not answer the next.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_start_that_was_cut_short_leaves_no_keeper_refusing_the_next_whatever_the_clock_says() {
+async fn a_start_that_was_cut_short_leaves_no_keeper_refusing_the_next() {
     let office = Office::open().await;
-    let first = request(&office.keys().await[&DAY], 0);
-    let replicas = Vec::from_iter(office.cluster.with_role(Role::Ledger));
+    let (first, keepers) = (request(&office.keys().await[&DAY], 0), office.keepers());
     office.issuer().kill();
-    replicas.iter().for_each(|replica| replica.kill());
-    let folder = replicas[0].data_folder().join("issuer");
-    IssuanceLog::open(&folder)
-        .unwrap()
-        .admit(FencingToken::parse(&"1".repeat(28)).unwrap())
-        .unwrap()
-        .unwrap();
-    let term = || fs::read(folder.join("term")).unwrap();
-    let before = term();
-    [replicas[0], office.issuer()].iter().for_each(|node| node.start().unwrap());
-    until(async || (term() != before).then_some(())).await;
-    [office.issuer(), replicas[0]].iter().for_each(|node| node.kill());
-
-    // The ledger needs that replica to start, so only its copy of the register is out of reach.
-    let aside = office.site.path("aside");
-    fs::rename(&folder, &aside).unwrap();
-    fs::write(&folder, []).unwrap();
-    replicas.iter().chain([&office.issuer()]).for_each(|node| node.start().unwrap());
+    office.promise(&[0], 1 << 40).await;
+    keepers[0].pause();
+    office.issuer().start().unwrap();
     assert!(office.ask("ann", DAY, &first).await.is_ok());
-    replicas[0].pause();
-    fs::remove_file(&folder).unwrap();
-    fs::rename(&aside, &folder).unwrap();
-    replicas[0].resume();
-    office.cluster.with_role(Role::Witness).take(2).for_each(|witness| witness.kill());
+    keepers[0].resume();
+    keepers[1].kill();
     assert!(office.ask("zoe", DAY, &first).await.is_ok());
 }
 
-/// The other issuer has reached the replicas and one witness when it dies. Without them, one more witness is too many to lose.
+/// The other issuer has reached one keeper when it dies, and later all. Without that one, one more is too many to lose.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_issuer_wins_back_the_keepers_from_another_that_died_while_it_started() {
     let office = Office::open().await;
     let first = request(&office.keys().await[&DAY], 0);
-    let witnesses = Vec::from_iter(office.cluster.with_role(Role::Witness));
     office.ask("ann", DAY, &first).await.unwrap();
-    witnesses[1..].iter().for_each(|witness| witness.kill());
-    let term = |node: &Process| fs::read(node.data_folder().join("issuer/term")).ok();
-    let before = until(async || term(witnesses[0])).await;
-    let spare = Spare::of(&office);
-    spare.process.start().unwrap();
-    until(async || term(witnesses[0]).filter(|term| *term != before)).await;
-    spare.process.kill();
-
-    witnesses[1..3].iter().for_each(|witness| witness.start().unwrap());
+    office.keepers()[3].kill();
+    office.promise(&[0], 1 << 40).await;
     assert!(office.ask("zoe", DAY, &first).await.is_ok());
-    witnesses[2].kill();
+    office.promise(&[0, 1, 2], 1 << 50).await;
     assert!(office.ask("eve", DAY, &first).await.is_ok());
 }
 
@@ -861,7 +944,7 @@ async fn an_issuer_that_wins_back_the_keepers_gives_no_second_token_to_a_request
     new.process.start().unwrap();
     until(async || new.signs(&office, "zoe", &first).await.then_some(())).await;
     [&new.process, forgetful, silent].iter().for_each(|node| node.kill());
-    fs::remove_dir_all(forgetful.data_folder().join("issuer")).unwrap();
+    forget(forgetful);
     [absent, forgetful].iter().for_each(|node| node.start().unwrap());
 
     old.resume();
@@ -872,24 +955,6 @@ async fn an_issuer_that_wins_back_the_keepers_gives_no_second_token_to_a_request
     };
     join_all((0..4).map(ask)).await;
     assert!(office.ask("eve", DAY, &first).await.is_ok());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_issuer_takes_over_from_one_whose_clock_was_far_ahead() {
-    let office = Office::open().await;
-    let first = request(&office.keys().await[&DAY], 0);
-    // The ledger knows nothing of the first of these terms, and the witnesses nothing of the second.
-    for (role, digit) in [(Role::Witness, "1"), (Role::Ledger, "2")] {
-        office.issuer().kill();
-        for keeper in office.cluster.with_role(role) {
-            keeper.kill();
-            let files = IssuanceLog::open(&keeper.data_folder().join("issuer")).unwrap();
-            files.admit(FencingToken::parse(&digit.repeat(28)).unwrap()).unwrap().unwrap();
-            keeper.start().unwrap();
-        }
-        office.issuer().start().unwrap();
-        assert!(office.ask(digit, DAY, &first).await.is_ok());
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -908,7 +973,7 @@ async fn an_issuer_signs_while_the_ledger_is_down_and_forgets_nobody_if_it_then_
         .client()
         .with_token(BearerToken::generate());
     let address = slow.node().address(Service::Main);
-    let answer = stranger.call(Method::GET, &address, "/v1/registers", Bytes::new(), PATIENCE).await.unwrap();
+    let answer = stranger.call(Method::GET, &address, "/v1/shelf/x", Bytes::new(), PATIENCE).await.unwrap();
     assert_eq!(answer.ok().err().map(|problem| problem.status.as_u16()), Some(401));
 
     replicas.iter().chain([&absent]).for_each(|node| node.kill());
@@ -916,7 +981,7 @@ async fn an_issuer_signs_while_the_ledger_is_down_and_forgets_nobody_if_it_then_
 
     [issuer, harmed, slow, slower].iter().for_each(|node| node.kill());
     fs::remove_dir_all(issuer.data_folder()).unwrap();
-    fs::remove_dir_all(harmed.data_folder().join("issuer")).unwrap();
+    forget(harmed);
     // The two witnesses that answer know nothing of the account.
     replicas.iter().chain(&[absent, harmed, issuer]).for_each(|node| node.start().unwrap());
     let meanwhile = timeout(Duration::from_secs(3), office.ask("zoe", DAY, &second)).await;
@@ -925,89 +990,9 @@ async fn an_issuer_signs_while_the_ledger_is_down_and_forgets_nobody_if_it_then_
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
     assert!(office.ask("ann", DAY, &first).await.is_ok());
-    for node in replicas.iter().chain(&witnesses) {
-        until(async || (!register_in(&node.data_folder().join("issuer"), DAY).is_empty()).then_some(()))
-            .await;
+    for node in witnesses {
+        until(async || (lines_of(node, DAY).len() == 2).then_some(())).await;
     }
-}
-
-/// The issuer signs while the ledger is down, and loses its disk. The first witness that it then hears from says that each
-/// of its files, and one for a day that never ends, has `length` bytes, and makes them up a few at a time.
-async fn a_witness_lies_to_an_issuer_with_an_empty_disk(length: u64) {
-    let office = Office::open().await;
-    let (keys, issuer) = (office.keys().await, office.issuer());
-    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
-    let [replicas, witnesses] =
-        [Role::Ledger, Role::Witness].map(|it| Vec::from_iter(office.cluster.with_role(it)));
-    replicas.iter().for_each(|node| node.kill());
-    let signature = office.ask("zoe", DAY, &first).await.unwrap();
-
-    witnesses.iter().chain([&issuer]).for_each(|node| node.kill());
-    let files = fs::read_dir(issuer.data_folder()).unwrap().flatten();
-    let names = files.filter_map(|file| RegisterName::parse(file.file_name().to_str()?));
-    let spare = names.max_by_key(|name| name.writer).unwrap();
-    fs::remove_dir_all(issuer.data_folder()).unwrap();
-    let endless = RegisterName { day: u32::MAX, ..spare };
-    let listing = protocol::encode(&BTreeMap::from([(spare, length), (endless, length)]));
-    let (asked, mut was_asked) = mpsc::unbounded_channel();
-    let made_up = async move || {
-        _ = asked.send(());
-        sleep(Duration::from_millis(100)).await;
-        [1, 2].map(|byte| IssuanceLog::line(&[byte; _])).concat()
-    };
-    let liar = axum::Router::new()
-        .route("/v1/registers", axum::routing::get(async move || listing))
-        .route("/v1/registers/{name}/{at}", axum::routing::get(made_up));
-    let address = witnesses[0].node().address(Service::Main);
-    let identity = office.cluster.deployment().identity_at(&address).unwrap();
-    tokio::spawn(transport::serve_as(transport::listen(&address).await.unwrap(), identity, liar));
-    replicas.iter().chain([&issuer]).for_each(|node| node.start().unwrap());
-    timeout(PATIENCE, was_asked.recv()).await.unwrap();
-
-    witnesses[1..].iter().for_each(|node| node.start().unwrap());
-    assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
-    assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
-    assert!(register_in(&issuer.data_folder(), Day(endless.day)).is_empty(), "it keeps what was made up");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_witness_that_makes_up_lines_hides_no_account_from_the_issuer() {
-    a_witness_lies_to_an_issuer_with_an_empty_disk(32).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_witness_that_never_finishes_does_not_keep_the_issuer_from_starting() {
-    a_witness_lies_to_an_issuer_with_an_empty_disk(witness_client::MAX_ISSUER_BYTES / 2).await;
-}
-
-/// It refuses every other page, at great length.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_witness_that_keeps_failing_cannot_fill_the_issuers_log() {
-    const COMPLAINT_BYTES: usize = 500_000;
-    let office = Office::open().await;
-    let first = request(&office.keys().await[&DAY], 0);
-    let witness = office.cluster.with_role(Role::Witness).next().unwrap();
-    witness.kill();
-    static PAGES: AtomicUsize = AtomicUsize::new(0);
-    let take = async |_: Bytes| match PAGES.fetch_add(1, Relaxed) % 2 {
-        0 => Ok(()),
-        _ => Err(transport::Problem::unavailable("disk", "x".repeat(COMPLAINT_BYTES))),
-    };
-    let nothing = protocol::encode(&BTreeMap::<RegisterName, u64>::new());
-    let liar = axum::Router::new()
-        .route("/v1/registers", axum::routing::get(async move || nothing))
-        .route("/v1/registers/{name}/{at}", axum::routing::put(take));
-    let address = witness.node().address(Service::Main);
-    let identity = office.cluster.deployment().identity_at(&address).unwrap();
-    tokio::spawn(transport::serve_as(transport::listen(&address).await.unwrap(), identity, liar));
-    let accounts = AtomicUsize::new(0);
-    until(async || {
-        office.ask(&accounts.fetch_add(1, Relaxed).to_string(), DAY, &first).await.unwrap();
-        (PAGES.load(Relaxed) > 10).then_some(())
-    })
-    .await;
-    let log = fs::read_to_string(office.issuer().log_path()).unwrap();
-    assert!(log.len() < COMPLAINT_BYTES, "the log has {} bytes", log.len());
 }
 
 #[tokio::test(flavor = "multi_thread")]

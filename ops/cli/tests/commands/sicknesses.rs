@@ -25,6 +25,7 @@ use transport::Problem;
 
 use self::Sickness::*;
 use crate::{
+    issuing::is_holder,
     outsiders::run,
     running::persist,
     site::{Site, TALLY, eventually, has_row, repository},
@@ -64,7 +65,7 @@ const ALL: [Sickness; 9] = [
     StartOnReadOnlyDisk,
 ];
 
-/// A deployment with a spare for every role but the issuer. Its keepers run alone.
+/// A deployment with a spare for every role. Its keepers run alone.
 struct Ward {
     stage: Stage,
     links: Links,
@@ -88,7 +89,8 @@ impl Ward {
             links.proxy(to.address(service), ends, Duration::ZERO).unwrap().to_string()
         };
         let shape = Shape { fronts: 2, relays: 2, tokens: true, ..Shape::default() };
-        let topology = Topology::local(shape, &site.loopback.address()).with_local_keepers();
+        let topology =
+            Topology::local(shape, &site.loopback.address()).with_local_keepers().with_local_standby();
         let clock_plan = Some(site.path("clock.json"));
         let options = Options { clock_plan, dial: Some(&mut dial), ..Options::default() };
         let deployment = init(&topology, site.path("tally-local"), options).unwrap();
@@ -107,7 +109,10 @@ impl Ward {
     /// The one that others depend on most: a leader, or else the first.
     fn patient(&self, role: Role) -> &Process {
         let Stage { cluster, runtime, site, .. } = &self.stage;
-        if role != Role::Ledger {
+        if role == Role::Issuer {
+            let holds = |it: &&Process| runtime.block_on(is_holder(&site.deployment(), it));
+            return eventually(|| cluster.with_role(role).find(holds).ok_or("there is no holder".into()));
+        } else if role != Role::Ledger {
             return cluster.with_role(role).next().unwrap();
         }
         // The cluster's own token is from before the rotation.
@@ -234,7 +239,7 @@ impl Ward {
             let (case, name) = (self.infect(patient, *sickness), &patient.node().name);
             let outcome = catch_unwind(AssertUnwindSafe(|| {
                 match role {
-                    // It has no spare, and uses its disk only for a phone.
+                    // These phones call one issuer, which uses its disk only for a phone.
                     Role::Issuer => _ = runtime.block_on(phones.check_in("", self.stage.now())),
                     _ => self.until_service_goes_on(),
                 }

@@ -75,6 +75,7 @@ fn from_format_2_with_nodes() {
 #[test]
 fn op75_a_relay_whose_folder_was_handed_away_stops_no_rotation() {
     with_archive("deployments-format-2.tar.xz", Some("segments"), |Fixture { site }| {
+        site.deployment().give_issuers_a_register().unwrap();
         let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
         eventually(|| site.run("status"));
         shell(site, "mv tally-local/machines/relay-1 another-party", "");

@@ -1,4 +1,4 @@
-//! A witness may be another party's. So each line that it keeps is followed by a tag, which binds the line to its file and its
+//! A witness may be another party's. So each line that an earlier release left there is followed by a tag, which binds the line to its file and its
 //! place there. A witness can then withhold lines, but can neither make one up nor put one in the place of another.
 
 use aws_lc_rs::{constant_time::verify_slices_are_equal, hmac};
@@ -36,6 +36,7 @@ impl Tags {
     }
 
     /// As many of the `lines` from byte `at` on as fit a page, each with its tag.
+    #[cfg(test)]
     pub fn add(&self, name: RegisterName, at: u64, lines: &[u8]) -> Vec<u8> {
         let placed = lines.as_chunks::<LINE>().0.iter().zip((at..).step_by(LINE));
         let tagged = placed.flat_map(|(line, at)| [*line, Self::tag(&self.key, name, at, line)]);
