@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use deployment::{
-    Deployment, MachineFolder, NODE_FILE, Node, Operator, Role, admit_chip, move_machine, replace_machine,
-    update_machine,
+    Deployment, MachineFolder, NODE_FILE, Node, Operator, Role, add_issuer, admit_chip, move_machine,
+    replace_machine, update_machine,
 };
 use protocol::{Catalog, LogPosition};
 use transport::{CallError, MOVES_FILE};
@@ -32,7 +32,17 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
-    /// On a machine: take new role tokens, gateway keys and chip endorsements from the operator's copy of its folder, and nothing else
+    /// Make the folder of one more issuer, which is a standby for the others
+    AddIssuer {
+        /// The new machine's name
+        name: String,
+        /// Where it is
+        #[arg(value_name = "[REGION/]ADDRESS")]
+        place: String,
+        #[command(flatten)]
+        folder: Folder,
+    },
+    /// On a machine: take new role tokens, gateway keys, chip endorsements and issuers from the operator's copy of its folder, and nothing else
     Update {
         /// The operator's copy, from machines/
         from: PathBuf,
@@ -58,6 +68,19 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Lost { names, folder } => declare_lost(&folder.open()?, &names).await,
         Command::Replace { name, address, folder } => {
             replace(&folder.open()?, &name, address.as_deref()).await
+        }
+        Command::AddIssuer { name, place, folder } => {
+            let deployment = folder.open()?;
+            add_issuer(&deployment, &name, &place)?;
+            say!(
+                "Copy {} to the new machine, and run `tally up` on it.",
+                deployment.machine(&name).path().display()
+            );
+            say!(
+                "It is ready once you have run `tally machine update` at each other issuer, and restarted that."
+            );
+            say!("Then hand out public/ again.");
+            Ok(())
         }
         Command::Update { from, dir } => update(&from, &dir),
         Command::Admit { names, folder } => admit(&folder.open()?, &names).await,

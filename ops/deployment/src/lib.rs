@@ -74,6 +74,7 @@ pub use folder::{Deployment, MachineFolder};
 pub use gateway::{add_gateway_key, offer_gateway_key, retire_gateway_keys};
 pub use host::NODE_FILE;
 pub use init::{Dial, Link, Options, init};
+pub use issuers::add_issuer;
 pub use kernel::Usage;
 pub use loopback::Loopback;
 pub use moves::{move_machine, require_known_moves, require_unmoved};

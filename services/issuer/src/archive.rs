@@ -27,7 +27,7 @@ use protocol::Day;
 use tokio::{
     sync::watch,
     task::spawn_blocking,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout_at},
 };
 use transport::Bytes;
 use witness_client::{ChunkFolder, ChunkName, IssuerCertificate, MAX_CHUNK_BYTES, Manifest};
@@ -178,7 +178,7 @@ impl Archive {
     }
 
     async fn keep_loading(&self) -> Result<Infallible> {
-        let mut manifests = self.manifests();
+        let (mut manifests, mut scrub_at) = (self.manifests(), Instant::now() + CHECK_EVERY);
         loop {
             let manifest = manifests.borrow_and_update().clone();
             self.folder
@@ -193,7 +193,8 @@ impl Archive {
             }
             if self.missing() > 0 {
                 sleep(RETRY_PAUSE).await;
-            } else if timeout(CHECK_EVERY, manifests.changed()).await.is_err() {
+            } else if timeout_at(scrub_at, manifests.changed()).await.is_err() {
+                scrub_at = Instant::now() + CHECK_EVERY;
                 self.folder.scrub().await;
                 for name in manifest.chunks.difference(&self.folder.names()) {
                     self.fetch(*name).await?;

@@ -126,8 +126,9 @@ async fn no_account_gets_two_tokens_while_the_holder_dies_freezes_is_cut_off_or_
 
     let signed = signed.into_inner().unwrap();
     assert_eq!(BTreeSet::from_iter(signed.iter().map(|it| &it.0)).len(), signed.len(), "a second token");
-    assert!(!signed.is_empty() && !chunk_files(issuers[0]).is_empty());
+    assert!(!signed.is_empty());
     for issuer in issuers {
+        until(async || chunk_files(issuer).pop()).await;
         let (office, requests) = (&office, &requests);
         let check = async |(account, which, signature): &(String, usize, Bytes)| {
             assert_eq!(
@@ -248,6 +249,33 @@ async fn a_standby_that_cannot_reach_the_holder_or_the_keepers_is_not_ready() {
     links.set_isolated(&standby.node().name, false);
     until(async || lines_of(standby, DAY).pop_first()).await;
     office.holder_and_standby().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_that_is_added_later_is_ready_once_the_holder_knows_of_it_and_then_takes_over() {
+    let office = Office::open().await;
+    let (key, deployment) = (office.keys().await.remove(&DAY).unwrap(), office.cluster.deployment());
+    let [first, second] = [0, 1].map(|which| request(&key, which));
+    office.ask("zoe", DAY, &first).await.unwrap();
+    let add = format!("machine add-issuer issuer-2 {}", office.site.loopback.address());
+    office.site.ok(&add);
+    office.site.fails(&add, "two machines are named issuer-2");
+    let folder = deployment.machine("issuer-2");
+    let standby = Process::new(folder.nodes().unwrap().remove(0), folder, Binaries::beside(TALLY));
+    assert_eq!(
+        deployment.issuers().unwrap(),
+        [office.issuer(), &standby].map(|it| it.node().address(Service::Main))
+    );
+    standby.start().unwrap();
+    office.until_status_says(&standby, "each with this one in its `other_issuers`").await;
+
+    office.issuer().restart().unwrap();
+    for issuer in [office.issuer(), &standby] {
+        until_answers(issuer.node(), "/readyz", StatusCode::OK).await;
+    }
+    office.issuer().kill();
+    assert_eq!(office.ask_at(&standby, "zoe", DAY, &second).await.err(), Some(409), "a second token");
+    assert!(office.ask_at(&standby, "ann", DAY, &first).await.is_ok());
 }
 
 /// Gives the register so many made-up accounts. All six disks share the chunks' files.
