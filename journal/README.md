@@ -103,6 +103,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Searching the writer's and sealer's own code](searching-segments.md)
 - [A node's enclave, its keys, and two builds](a-nodes-enclave.md)
 - [One register for segments, the ledger and the issuer](register.md)
+- [The issuer on the register, with a standby](the-issuer-on-the-register.md)
 - [A keeper's entries on disk](keepers-entries-on-disk.md)
 - [Two cores side by side](two-cores-side-by-side.md)
 - [Deleting Raft](deleting-raft.md), with both cores on the same traffic

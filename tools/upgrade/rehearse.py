@@ -88,7 +88,11 @@ def cross_the_bridge(site: LocalDeployment, start: Start) -> None:
 
 def restart_on(site: LocalDeployment, program: Path) -> None:
     site.program = program
-    site.restart(*site.machines())
+    issuers = [name for name in site.machines() if name.startswith("issuer")]
+    site.restart(*(name for name in site.machines() if name not in issuers))
+    if program == NEW:
+        site.insist("migrate")
+    site.restart(*issuers)
     say(site, f"Every machine runs {program}.")
 
 

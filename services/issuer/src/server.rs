@@ -25,7 +25,7 @@ use crate::{
 
 /// Phones call sixteen times less often than at a relay, and days before they need the answer. In short rounds each would
 /// be served alone, on cold caches.
-const ROUND: Duration = Duration::from_millis(10);
+const ROUND: Duration = Duration::from_millis(50);
 
 /// Serves until SIGTERM or SIGINT, and then drains. Fails if the disk does.
 pub async fn run(config: Config) -> Result<()> {
