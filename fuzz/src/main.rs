@@ -7,16 +7,19 @@
 
 mod config;
 mod disks;
+mod edge;
 mod entries;
 mod gateway;
 mod hardware;
 mod inquiries;
+mod key_shares;
 mod log;
 mod nodes;
 mod operator;
 mod phones;
 mod registers;
 mod segments;
+mod signatures;
 mod state_machine;
 mod text;
 mod tokens;
@@ -53,9 +56,15 @@ const TARGETS: &[Target] = &[
     ("inquiries", inquiries::seeds, inquiries::messages),
     ("links", text::link_seeds, text::links),
     ("pem", text::pem_seeds, text::pem),
+    ("tls-hellos", edge::hello_seeds, edge::hellos),
+    ("tls-records", edge::record_seeds, edge::records),
+    ("http1", edge::http1_seeds, edge::http1),
     ("gateway", gateway::seeds, gateway::requests),
     ("uploads", uploads::batch_seeds, uploads::batches),
     ("tokens", tokens::seeds, tokens::tokens),
+    ("rsa-powers", signatures::power_seeds, signatures::powers),
+    ("rsa-signing", signatures::signing_seeds, signatures::signing),
+    ("ml-kem", key_shares::seeds, key_shares::encapsulations),
     ("node-requests", nodes::request_seeds, nodes::requests),
     ("node-counts", nodes::count_seeds, nodes::counts),
     ("records", uploads::record_seeds, uploads::records),

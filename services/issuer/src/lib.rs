@@ -20,6 +20,7 @@ mod peers;
 mod rsa;
 mod run_key;
 mod server;
+mod signing;
 
 pub use accounts::{Accounts, credential};
 pub use calendar::days_published_ahead;
