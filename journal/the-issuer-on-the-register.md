@@ -61,7 +61,14 @@ Keepers take old lines until they have a vote in the new register, since other p
 
 ## What was measured
 
-@@MEASURED
+`tally bench --mode direct --rate 1000 --seconds 15 --server-cores 2 --relay off`, on test builds in turn. The machine's load was 50 to 75 on 32 cores, so only the differences mean much. Figures are µs of processor time for each check-in.
+
+| | Issuer | Witnesses | Ledger |
+|---|---|---|---|
+| Its own copies, at `c65d3f36` | 112, 117, 266 | 221, 221, 511 | 275, 262, 666 |
+| The register, with nothing else changed | 85, 97, 101 | 198, 213, 222 | 230, 247, 259 |
+
+The third run of the old build was starved, and saved only 390 a second.
 
 ## What it gives up
 
