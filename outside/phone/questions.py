@@ -9,7 +9,7 @@ from typing import Any
 from . import steps
 from .domains import NUMBERS_BESIDE
 
-MEMBERS = {"from", "where", "select", "rollup", "needs", "sample", "whole_days", "beside", "steps"}
+MEMBERS = {"edition", "from", "where", "select", "rollup", "needs", "sample", "whole_days", "beside", "steps"}
 
 
 class Unreadable(Exception):
