@@ -21,6 +21,7 @@ mod life;
 mod limits;
 mod metering;
 mod recovery;
+mod rollouts;
 mod sampling;
 mod steps;
 mod tokens;
