@@ -25,3 +25,5 @@ Nobody waits for a count, so a large request to count runs on a thread with a ni
 | Have the host pause between requests | It would slow a peak hour's count on a machine with cores to spare |
 | `SCHED_IDLE` | It leaves a count 0.3% of a contended core, while that may hold a lock that uploads need |
 | Lower the lane's own thread | It could never be raised again, and the next request on that lane may open uploads |
+
+**Its gain is not shown.** [The one pair that we ran](ten-thousand-a-second.md) gave a p99 of 246 ms with it and 283 without, and another stall dominated both.

@@ -26,6 +26,18 @@ The switches were in a throwaway build, and we kept none.
 - **The worst seconds are the count's.** The first two rows were the machine's first runs, and counted at the same moment, so we suspect the disk. A checkpoint is written four files at a time, to the disks that must sync each batch. We have not traced it.
 - **A usual second's p99 is about 90 ms even at 8,000.** A check-in waits for the relay's round four times, then for its bundle, the front's round, its batch's opening and two syncs. No one of those is a third of it.
 
+## Before and after
+
+These are three runs of each in turn, of `tally bench --mode direct --rate 5000`, alone on such a machine.
+
+| | p99, ms | Refused | µs each | Relay | Nodes | Issuer | Ledger | Witnesses |
+|---|---|---|---|---|---|---|---|---|
+| `c65d3f36` | 82, 249, 158 | 4, 166, 13 | 522, 617, 608 | 248, 300, 292 | 105, 123, 121 | 79, 90, 90 | 39, 45, 46 | 39, 45, 46 |
+| `37edc80f` | 86, 86, 114 | 0, 0, 131 | 404, 461, 442 | 181, 205, 196 | 97, 112, 104 | 55, 61, 58 | 29, 34, 34 | 30, 35, 36 |
+
+One whole trial of the headline, at 7,000 a second, gave a p99 of 143 ms, with 0.06% refused. **Its first eight seconds with refusals were each at a multiple of ten, or the second after**, which is when a slot ends and the last but one is counted.
+Short trials show the same with no ids loaded, and so did the older build. That stall, and not the CPU, is now what limits the rate. It is the next thing to trace.
+
 ## The distance from the roofline
 
 These are µs for each check-in at 10,000 a second, with ids. The floor is the kernel's and the cryptography's share, each timed alone on that machine.
