@@ -46,3 +46,23 @@ The first version never rolled back by itself, since fake accounts can move a ra
 
 ## Results
 `services/front/tests/reading/trials.rs` counts each kind of day with the phones' code, draws phones in classes, adds the aggregators' noise, and calls the front's verdict. In *even*, 2% of phones have events each day. With *habits*, all of a user's rows are hits or none is. In *returning*, they have habits, and a fiftieth of the fleet makes up half of each day's phones.
+
+Each figure is of 1,000 trials, with epsilon 1 for each of four rates, and an aim of 15%. Days count the first, which has no rows.
+
+| Phones, and the candidate's share | Equal models, any verdict in 28 days: even | returning |
+|---|---|---|
+| 40 million, 1% | 0.4% | 0.3% |
+| 40 million, 10% | 0.2% | 0.7% |
+| 40 million, 50% | 0.4% | 0.5% |
+| 60,000, 50% | 1.3% | 1.1% |
+
+| Half a point on a tenth of 40 million, within 7 days | Found better | Found worse |
+|---|---|---|
+| Even | 98.6% | 97.2% |
+| Habits | 98.0% | 97.4% |
+| Returning | 92.4% | 92.5% |
+
+The first version found 97.5% in the even fleet and 88.6% in the returning one, by its own simulation, which did not run the phones' code. So its count of returns bought nothing that rates per phone do not.
+On 1% of the returning fleet, a guard that was five points worse stopped all 1,000 trials within three days.
+
+Our first guard in the demo was the share of warnings overruled. The two models are about equal in that, so one demo in some hundreds could have stopped by chance. It now guards the share of phones that are warned.
