@@ -248,7 +248,6 @@ async fn a_worse_guard_stops_a_rollout_by_itself_though_a_front_is_down() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "not yet run twenty times"]
 async fn the_sdk_loads_a_candidate_until_it_is_retired() {
     generated();
     // These phones read the machine's clock, and accept witnessed time that is some hours old.
