@@ -70,8 +70,22 @@ Keepers take old lines until they have a vote in the new register, since other p
 
 The third run of the old build was starved, and saved only 390 a second.
 
+`standby::the_standby_of_a_large_fleet_serves_within_ten_seconds` gave the register 400 million made-up accounts in one run, with 70 ms on each of the issuers' round trips. It ran once, on a test build and three busy cores.
+
+| | |
+|---|---|
+| A new account's token, after the holder and one keeper were frozen | 3.9, 4.3 and 4.0 s |
+| The longest wait while they returned, the second time with the issuer's disk empty | 0.42 and 0.40 s |
+| Until the issuer that had returned was ready | 107 and 119 s |
+| A cold start of both issuers, during which that run has no tokens | 211 s |
+| Memory of an issuer, and of a keeper | 5.9 GB, and 40 MB |
+
+The keeper that returned had lost its registers, and not its chunks. Nothing was done to shorten a cold start.
+
 ## What it gives up
 
 With two keepers down, the old issuer signed on the word of all the ledger's replicas. Now it waits. Those replicas' copies also outlived the loss of the issuer's disk together with most keepers'. Now only a standby's does.
+
+**A fault that the test under faults found,** on its second run. The first snapshot named the first three keepers to answer, and the next came two seconds later. A region that was lost in between left the standby two keepers to count. The holder now waits briefly for all four, names a late one at once, and turns to its peers if one that it counts stays silent.
 
 **A fault that a ported test found.** The issuer read one of its chunks for damage whenever its manifest had stood still for five seconds. A busy one never did.

@@ -42,8 +42,10 @@ pub struct Errand {
 #[derive(Clone, PartialEq, Eq)]
 pub enum Standing {
     Holder,
-    /// It could take over.
-    Standby,
+    /// It could take over, counting so many `keepers`.
+    Standby {
+        keepers: usize,
+    },
     /// What it waits for.
     Lacks(String),
 }
@@ -75,7 +77,7 @@ impl Clerk {
         let reaches_holder = self.forwarded_at.borrow().is_some_and(|then| then.elapsed() < CUT_OFF_AFTER);
         match (&*self.standing.borrow(), self.archive.overdue()) {
             (Standing::Lacks(what), _) => Some(what.clone()),
-            (Standing::Standby, _) if !reaches_holder => Some(
+            (Standing::Standby { .. }, _) if !reaches_holder => Some(
                 "an answer from the issuer that holds the register, at one of its `other_issuers`".into(),
             ),
             (_, 0) => None,
@@ -91,6 +93,13 @@ impl Clerk {
     }
 
     pub fn measure(&self, metrics: &mut Metrics) {
+        if let Standing::Standby { keepers } = *self.standing.borrow() {
+            metrics.gauge(
+                "issuer_standby_keepers",
+                "How many keepers a standby could count if it took over alone.",
+                keepers as u64,
+            );
+        }
         metrics.gauge(
             "issuer_is_holder",
             "Whether it holds the register, and is no standby.",

@@ -30,6 +30,15 @@ impl Sighting {
         self.0.iter().map(|seen| Some(seen.as_ref()?.0)).collect()
     }
 
+    pub fn is_of_all(&self) -> bool {
+        self.0.iter().all(Option::is_some)
+    }
+
+    /// Whether it has a process for a seat that has none among `earlier`.
+    pub fn fills_a_gap_in(&self, earlier: &[Option<ProcessId>]) -> bool {
+        self.0.iter().zip(earlier).any(|(now, then)| now.is_some() && then.is_none())
+    }
+
     pub fn is_of_a_quorum(&self) -> bool {
         self.descending_from(&self.processes()).is_some()
     }

@@ -864,7 +864,7 @@ async fn an_issuer_is_replaced_while_it_is_frozen(bad_disks: bool) {
     assert!(office.ask("eve", DAY, &first).await.is_ok());
     new.process.resume();
     let answer = until(async || new.answer(&office, "eve", &second).await).await;
-    assert_eq!(answer, StatusCode::SERVICE_UNAVAILABLE, "a second token");
+    assert!(matches!(answer.as_u16(), 409 | 503), "a second token");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -50,10 +50,16 @@ impl Book {
                 };
                 (caller, counts_all) = (caller.named(&counted), counted == sighting.processes());
             }
+            if !counts_all {
+                // Once a snapshot is complete, the next ballot can count every process that it names.
+                self.sighting.mark_changed();
+            }
             let mut taking = self.keepers.take_over(caller);
             let found = match self.wait_for(&mut taking, TakeOver::outcome).await {
                 Ok(found) => found,
-                Err(Ending::KeepersChanged) => continue,
+                Err(Ending::KeepersChanged) if counts_all => continue,
+                // One that we count may be down for good. With our peers' copies we could count the others.
+                Err(Ending::KeepersChanged) => return Ok((list, Ending::KeepersChanged)),
                 Err(_) => return Ok((list, Ending::Forestalled)),
             };
             let mut leader = taking.into_leader();
@@ -73,10 +79,6 @@ impl Book {
                 Err(_) => return Ok((list, Ending::Forestalled)),
             }
             self.write_snapshot().await?;
-            if !counts_all {
-                // The snapshot is complete, so the next ballot can count every process that it names.
-                self.sighting.mark_changed();
-            }
             let ending = self.answer(&mut leader, queue, &mut archiving).await?;
             list = leader.machine.list().clone();
             if let Some(Ending::Outbid) = ending {
@@ -126,7 +128,9 @@ impl Book {
             } else if *self.first_run.borrow() > self.contents.manifest.first_run {
                 // It does not wait for the chunks, for which only this may make room.
                 return Ok(None);
-            } else if began >= settled_at && self.sighting.has_changed()? {
+            } else if began >= settled_at && self.sighting.has_changed()?
+                || self.sighting.borrow().fills_a_gap_in(&self.contents.processes)
+            {
                 return Ok(Some(Ending::KeepersChanged));
             }
             while_driving(leader, sleep_until(began + PACE)).await;

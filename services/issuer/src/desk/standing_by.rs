@@ -46,10 +46,11 @@ impl Book {
     }
 
     pub(super) fn stand_aside(&self) {
-        self.standing.send_replace(match (self.has_peers(), self.has_every_line()) {
+        let counted = self.sighting.borrow().descending_from(&self.contents.processes);
+        self.standing.send_replace(match (self.has_peers(), counted) {
             (false, _) => Standing::Lacks(LACKS_REGISTER.into()),
-            (true, true) => Standing::Standby,
-            (true, false) => Standing::Lacks(format!(
+            (true, Some(counted)) => Standing::Standby { keepers: counted.iter().flatten().count() },
+            (true, None) => Standing::Lacks(format!(
                 "every other issuer ({}), since the keepers have restarted and may have forgotten what those signed: start \
                  them, each with this one in its `other_issuers`, and replace the machine of any that is lost for good",
                 self.peers.addresses.join(", ")
@@ -68,8 +69,10 @@ impl Book {
         if !self.has_peers() {
             return true;
         }
-        let seen = timeout(READ_EVERY, self.sighting.wait_for(Sighting::is_of_a_quorum)).await;
-        let Some(seen) = seen.ok().and_then(|seen| Some(seen.ok()?.processes())) else { return false };
+        // Until a snapshot names a process in every seat, the loss of one keeper would leave a standby no quorum to count.
+        _ = timeout(READ_EVERY, self.sighting.wait_for(Sighting::is_of_all)).await;
+        let seen = Some(self.sighting.borrow().clone()).filter(Sighting::is_of_a_quorum);
+        let Some(seen) = seen.as_ref().map(Sighting::processes) else { return false };
         let Ok(theirs) = self.peers.contents().await else { return false };
         self.contents.add(theirs);
         self.contents.processes = seen;

@@ -36,7 +36,7 @@ impl Office {
         (office, [0, 1].map(|which| request(&key, which)))
     }
 
-    /// Once that is settled.
+    /// Once that is settled, and the standby has heard of every keeper.
     async fn holder_and_standby(&self) -> [&Process; 2] {
         let [one, two] = ["issuer-1", "issuer-2"].map(|name| self.cluster.process(name).unwrap());
         until(async || {
@@ -44,11 +44,11 @@ impl Office {
                 until_answers(issuer.node(), "/readyz", StatusCode::OK).await;
             }
             let holds = async |issuer| is_holder(self.cluster.deployment(), issuer).await;
-            match (holds(one).await, holds(two).await) {
-                (true, false) => Some([one, two]),
-                (false, true) => Some([two, one]),
-                _ => None,
-            }
+            let pair = if holds(one).await { [one, two] } else { [two, one] };
+            let counts_all = metrics_of(self.cluster.deployment(), pair[1])
+                .await?
+                .contains("tally_issuer_standby_keepers 4");
+            (counts_all && holds(pair[0]).await).then_some(pair)
         })
         .await
     }
