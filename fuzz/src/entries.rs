@@ -82,6 +82,8 @@ pub fn jobs(input: &[u8]) -> bool {
         let counted = question.for_counting(&job).cells(&job, rows.into_iter().map(EveryColumn), &(), || {
             record.iter().fold(0, |coin, byte| coin << 8 | u64::from(*byte))
         });
+        cells.iter().for_each(|cell| drop(question.unpack(cell.cohort)));
+        _ = (question.fits(&job), question::Notes::of(&job).shown_dimensions(&job));
         assert!(
             counted.len() <= job.max_cohorts as usize && counted.iter().all(|it| job.has_cohort(it.cohort))
         );

@@ -4,7 +4,7 @@
 #[path = "../../client/sdk/src/public_text.rs"]
 mod public_text;
 
-use question::domain_name::{MAX_LENGTH, pack, registrable, unpack};
+use question::domain_name::{MAX_LENGTH, NUMBERS, pack, pack_numbered, registrable, unpack, unpack_numbered};
 use rustls::pki_types::CertificateDer;
 
 /// What a phone keeps of a link fits in a key, and comes back from it unchanged. It has nothing of a path or a user's name.
@@ -12,6 +12,8 @@ pub fn links(input: &[u8]) -> bool {
     let Some(domain) = registrable(&String::from_utf8_lossy(input)) else { return false };
     assert!(domain.len() <= MAX_LENGTH);
     assert!(domain.bytes().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit() || b"-.".contains(&it)));
+    let (short, number) = pack_numbered(&domain, NUMBERS - 1).and_then(unpack_numbered).unwrap();
+    assert!(number == NUMBERS - 1 && (short == domain || domain.len() > MAX_LENGTH - 2));
     assert_eq!(pack(&domain).and_then(unpack), Some(domain));
     true
 }

@@ -11,9 +11,9 @@ use crate::{Question, domain_name};
 pub const MAX_BESIDE: usize = 8;
 
 impl Question {
-    /// Those of `job`, and then those [beside](Self::beside) its domain.
+    /// Those of `job`, and then those [beside](Self::beside) its domain, if it has room for them.
     pub fn dimensions<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a Dimension> + Clone {
-        job.dimensions.iter().chain(&self.beside)
+        job.dimensions.iter().chain(if self.has_room_beside(job) { &self.beside[..] } else { &[] })
     }
 
     /// The domain in the key of an opaque job's `cohort`, and its position in each dimension beside that. `None` if no honest

@@ -21,7 +21,7 @@ pub fn sentence(job: &Job) -> String {
         words += &format!(", and adds up: {}", sums.join("; "));
     }
     if question.has_means() {
-        words += ". It also sends the mean of a phone's rows, or only that";
+        words += ", in all or on average over a phone's rows";
     }
     words + "."
 }

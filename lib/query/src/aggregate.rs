@@ -54,7 +54,7 @@ const AGGREGATES: [&str; 22] = [
 const DEFAULT_ROWS: u32 = 3;
 pub(crate) const MAX_CAP: u32 = u16::MAX as u32;
 /// The same for a counter with a unit. Its noise and its totals then still fit in 64 bits.
-const MAX_IN_UNITS: u64 = 1 << 42;
+const MAX_IN_UNITS: u64 = 1 << 43;
 const LEAVE_BOUNDS_OUT: &str = "leave out the job's bounds, noise and max_groups_contributed; phones then send such sums in larger units";
 
 /// One counter.
@@ -363,7 +363,7 @@ impl Table<'_> {
     /// `cap`, if a counter can hold it.
     fn cap(self, arguments: &Arguments<'_>, cap: i64) -> Result<u64> {
         let (most, hint) = match self.has_units {
-            true => (MAX_IN_UNITS, "keep the values below 1000000000000 with LEAST and GREATEST"),
+            true => (MAX_IN_UNITS, "keep the values within 1000000000000 of zero, with LEAST and GREATEST"),
             false => (MAX_CAP.into(), LEAVE_BOUNDS_OUT),
         };
         u64::try_from(cap).ok().filter(|cap| *cap <= most).ok_or_else(|| {

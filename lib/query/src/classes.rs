@@ -13,8 +13,6 @@ use crate::{Interval, Total, Z_95, estimate::crossing, expression::between};
 const PART_OF_VALUE: u64 = 11;
 /// ...and this part of the whole range.
 const PART_OF_RANGE: u64 = 16;
-/// With fewer buckets in each, there would be too many classes, and each may be withheld.
-pub(crate) const FEWEST_BUCKETS: usize = 8;
 
 /// How phones count the values of one expression in classes.
 pub(crate) struct Ranking {

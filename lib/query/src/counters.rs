@@ -1,10 +1,10 @@
 //! Sharing a job's sixteen counters among its [aggregates](crate::aggregate).
 
-use question::{Expr, Formula, Measure, Question, Term};
+use question::{Classes, Expr, Formula, Measure, Question, Term};
 
 use crate::{
     aggregate::{Aggregate, Count, Histogram, Wanted, first, unused},
-    classes::{FEWEST_BUCKETS, Ranking, are_fine_enough},
+    classes::{Ranking, are_fine_enough},
     error::{Result, SqlError},
     expression::between,
     per_phone::{PHONES, further_counters},
@@ -81,7 +81,7 @@ impl Counters {
             // `uploads` counts a whole class, so its last bucket needs no counter.
             let further = further_counters(&counters.counts, if forms.is_of_events { wide } else { 0 });
             let buckets = (room + 1).saturating_sub(further);
-            if forms.may_have_classes && is_wanted && buckets >= FEWEST_BUCKETS {
+            if forms.may_have_classes && is_wanted && buckets >= Classes::FEWEST_BUCKETS {
                 counters.ranking = histogram.in_classes(buckets);
             }
         }

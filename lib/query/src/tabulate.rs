@@ -21,6 +21,8 @@ use crate::{
 };
 
 const HINT: &str = "docs/jobs.md lists the functions that a job may use";
+const NO_TIMES: &str = "an event has no time of its own: group by event_date for days; for the present, give releases = '1h' and \
+                        test hours_ago <= 1, or select COUNTIF(warnings_recent > 0) / COUNT(*) FROM check_ins";
 pub(crate) const NO_DECIMALS: &str = "fractions are not exact here; keep to whole numbers, with DIV and MOD";
 /// Of all the columns that one expression reads, taken together.
 const MAX_VALUES: u64 = 1 << 20;
@@ -151,9 +153,14 @@ impl<'a> Table<'a> {
         if let Sql::Function(function) = sql {
             call(function)?;
         }
+        let is_of_time = match sql {
+            Sql::Function(it) => ["DATE", "TIME"].iter().any(|word| it.name.to_string().to_uppercase().contains(word)),
+            other => matches!(other, Sql::Extract { .. }),
+        };
+        let hint = if is_of_time { NO_TIMES } else { HINT };
         let (name, operands) =
-            applied(sql).filter(|(_, it)| !it.is_empty()).ok_or_else(|| unsupported(sql, HINT))?;
-        let hint = if name == "CAST AS NUMERIC" { NO_DECIMALS } else { HINT };
+            applied(sql).filter(|(_, it)| !it.is_empty()).ok_or_else(|| unsupported(sql, hint))?;
+        let hint = if name == "CAST AS NUMERIC" { NO_DECIMALS } else { hint };
         let operation = scalar::function(&name).ok_or_else(|| unsupported(sql, hint))?;
         self.check_spelling(&name, &operands)?;
         let (owed, uses) = (read.unpaid.clone(), used.of_operands(&name, operands.len()));

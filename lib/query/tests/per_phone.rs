@@ -15,7 +15,7 @@ const SCHEMA: &str = include_str!("../../../examples/questions/schema.toml");
 const WITH_BYTES: &str = "table = [{ name = 'fetches', expect = { share = 0.05, each = 6 } }]
     column = [{ name = 'bytes', of = 'fetches', from = 0, to = 100000000 },
               { name = 'change', of = 'fetches', from = -5000000, to = 5000000 },
-              { name = 'nanoseconds', of = 'fetches', from = 0, to = 4000000000000000000 },
+              { name = 'nanoseconds', of = 'fetches', from = -4000000000000000000, to = 4000000000000000000 },
               { name = 'disk', of = 'phone', from = 0, to = 500000000000 }]";
 const PER_PHONE: &str = ", per = 'phone'";
 
@@ -318,8 +318,8 @@ fn the_hint_for_a_large_sum_or_average_leads_to_a_job() {
     }
     for function in ["SUM", "AVG"] {
         let refusal = compiled(WITH_BYTES, "", &format!("{function}(nanoseconds) FROM fetches")).unwrap_err();
-        assert_eq!(refusal.hint, "keep the values below 1000000000000 with LEAST and GREATEST");
-        compiled(WITH_BYTES, "", &format!("{function}(LEAST(nanoseconds, 1000000000000)) FROM fetches"))
+        assert_eq!(refusal.hint, "keep the values within 1000000000000 of zero, with LEAST and GREATEST");
+        compiled(WITH_BYTES, "", &format!("{function}(GREATEST(LEAST(nanoseconds, 1000000000000), -1000000000000)) FROM fetches"))
             .unwrap();
     }
 }

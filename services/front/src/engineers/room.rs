@@ -53,18 +53,19 @@ pub(super) fn can_label_all(job: &CheckedJob, domains: &[Domain], rows: &[Row]) 
 }
 
 fn needed(job: &CheckedJob, domains: &[Domain], rows: &[Row]) -> usize {
-    let (numbers, names) = numbers_of(job);
+    let ((numbers, names), label_bytes) = (numbers_of(job), label_bytes(job, domains));
     // JSON Lines repeats the columns' names in every row.
-    rows.iter().map(|row| 256 + 96 * numbers + 3 * names + 4 * label_bytes(job, domains, row)).sum()
+    rows.iter().map(|row| 256 + 96 * numbers + 3 * names + 4 * label_bytes(row)).sum()
 }
 
 /// Keeps the largest of `rows`, as many as Prometheus's page can use. Returns how many were dropped.
 pub(super) fn keep_largest(job: &CheckedJob, domains: &[Domain], rows: &mut Vec<Row>) -> usize {
     let ((numbers, names), before, mut bytes) = (numbers_of(job), rows.len(), 0);
+    let label_bytes = label_bytes(job, domains);
     rows.sort_by_key(|row| Reverse(row.values.first().copied()));
     // Each number is up to four lines, and each line repeats the labels.
     let fits = |row: &&Row| {
-        bytes += 4 * (names + numbers * (64 + job.name.len() + label_bytes(job, domains, row)));
+        bytes += 4 * (names + numbers * (64 + job.name.len() + label_bytes(row)));
         bytes <= MAX_SAMPLE_BYTES
     };
     let kept = rows.iter().take(MAX_SAMPLED_ROWS).take_while(fits).count();
@@ -78,19 +79,27 @@ fn numbers_of(job: &CheckedJob) -> (usize, usize) {
     let (columns, Notes { measures, derived, order, .. }) = (Columns::of(job), Notes::of(job));
     let worked_out = derived.iter().map(|(name, _)| name).chain(order.iter().map(|it| &it.column));
     let names = columns.names.iter().chain(measures.iter().map(|measure| &measure.name)).chain(worked_out);
-    names.fold((0, 0), |(count, bytes), name| (count + 1, bytes + name.len()))
+    // A class's total takes a third of the room of an estimate that is written out.
+    let of_classes = columns.classes().map_or(0, |it| it as usize * job.columns() / 3);
+    names.fold((of_classes, 0), |(count, bytes), name| (count + 1, bytes + name.len()))
 }
 
-fn label_bytes(job: &CheckedJob, domains: &[Domain], row: &Row) -> usize {
-    let Some(number) = row.cohort.number().filter(|_| !job.is_opaque() && job.has_cohort(row.cohort)) else {
-        return 64;
-    };
-    let name = |(domain, at): (&Domain, u64)| match domain {
-        Domain::Names(names) => names.get(at as usize).map_or(0, String::len),
-        _ => 0,
-    };
-    let columns = job.dimensions.iter().map(|dimension| 8 + dimension.column.len());
-    domains.iter().zip(job.positions(number)).map(name).chain(columns).sum()
+/// What gives the length of a row's labels, or for a domain the most that it can be.
+fn label_bytes<'a>(job: &'a CheckedJob, domains: &'a [Domain]) -> impl Fn(&Row) -> usize {
+    let longest = |domain: &Domain| if let Domain::Names(names) = domain { names.iter().map(String::len).max() } else { None };
+    let beside = Notes::of(job).shown_dimensions(job).into_iter().skip(job.dimensions.len());
+    let of_domain = 64 + beside.map(|it| 8 + it.column.len() + longest(&it.domain).unwrap_or(0)).sum::<usize>();
+    move |row| {
+        let Some(number) = row.cohort.number().filter(|_| !job.is_opaque() && job.has_cohort(row.cohort)) else {
+            return of_domain;
+        };
+        let name = |(domain, at): (&Domain, u64)| match domain {
+            Domain::Names(names) => names.get(at as usize).map_or(0, String::len),
+            _ => 0,
+        };
+        let columns = job.dimensions.iter().map(|dimension| 8 + dimension.column.len());
+        domains.iter().zip(job.positions(number)).map(name).chain(columns).sum()
+    }
 }
 
 #[cfg(test)]

@@ -296,3 +296,20 @@ fn phones_that_lack_a_jobs_edition_are_not_among_those_that_answered() {
         "{half:?}"
     );
 }
+
+/// Anybody can write a job's question and notes.
+#[test]
+fn classes_and_dimensions_that_do_not_fit_their_job_are_passed_over() {
+    let fleet = [(vec![fetch("IN", "a.com", Some(1), 0)], 100_000)];
+    let Sent(job, sums) = Sent::of("", "event_date, COUNT(*) FROM fetches GROUP BY 1", &fleet);
+    let (mut question, mut notes) = (job.question.parse::<Question>().unwrap(), Notes::of(&job));
+    question.beside = vec![protocol::Dimension { column: "region".into(), ..job.dimensions[0].clone() }];
+    notes.classes = Some(question::Classes { buckets: 8, edges: (0..=48).collect() });
+    let mut odd = protocol::Job { question: question.text(), notes: notes.text(), ..(*job).clone() };
+    odd.dimensions[0].domain = protocol::Domain::Range { first: 0, count: 7 };
+    let sums = sums.into_values().map(|it| (1.into(), it)).collect();
+    let sent = Sent(odd.check_for(false).unwrap(), sums);
+    let day = sent.day(8, &mut Noise::from_seed([1; 32]));
+    assert!(!question.fits(&sent.0) && day.dimensions == ["event_date"] && day.rows.len() == 1);
+    assert_eq!(sent.csv(day).lines().count(), 2);
+}
