@@ -154,7 +154,9 @@ impl<'a> Table<'a> {
             call(function)?;
         }
         let is_of_time = match sql {
-            Sql::Function(it) => ["DATE", "TIME"].iter().any(|word| it.name.to_string().to_uppercase().contains(word)),
+            Sql::Function(it) => {
+                ["DATE", "TIME"].iter().any(|word| it.name.to_string().to_uppercase().contains(word))
+            }
             other => matches!(other, Sql::Extract { .. }),
         };
         let hint = if is_of_time { NO_TIMES } else { HINT };

@@ -319,8 +319,12 @@ fn the_hint_for_a_large_sum_or_average_leads_to_a_job() {
     for function in ["SUM", "AVG"] {
         let refusal = compiled(WITH_BYTES, "", &format!("{function}(nanoseconds) FROM fetches")).unwrap_err();
         assert_eq!(refusal.hint, "keep the values within 1000000000000 of zero, with LEAST and GREATEST");
-        compiled(WITH_BYTES, "", &format!("{function}(GREATEST(LEAST(nanoseconds, 1000000000000), -1000000000000)) FROM fetches"))
-            .unwrap();
+        compiled(
+            WITH_BYTES,
+            "",
+            &format!("{function}(GREATEST(LEAST(nanoseconds, 1000000000000), -1000000000000)) FROM fetches"),
+        )
+        .unwrap();
     }
 }
 

@@ -33,7 +33,9 @@ fn schema() -> Schema {
 fn questions() -> BTreeMap<String, String> {
     let paths = fs::read_dir(repository("examples/questions")).unwrap().map(|it| it.unwrap().path());
     let files = paths.filter(|it| it.extension().is_some_and(|it| it == "sql"));
-    files.map(|it| (it.file_stem().unwrap().to_str().unwrap().into(), fs::read_to_string(it).unwrap())).collect()
+    files
+        .map(|it| (it.file_stem().unwrap().to_str().unwrap().into(), fs::read_to_string(it).unwrap()))
+        .collect()
 }
 
 #[test]
@@ -76,7 +78,8 @@ fn worst_of(report: &Value) -> [f64; 2] {
     rows.sort_by_key(|row| std::cmp::Reverse(row["uploads"].as_u64()));
     let judged = |(number, column): (&Value, &Value)| {
         let (Some(truth), found) = (number["true"].as_f64(), &number["released"]) else { return [0.0; 2] };
-        let [Some(value), Some(low), Some(high)] = ["value", "low", "high"].map(|it| found[it].as_f64()) else {
+        let [Some(value), Some(low), Some(high)] = ["value", "low", "high"].map(|it| found[it].as_f64())
+        else {
             return [f64::INFINITY; 2];
         };
         let (error, margin) = ((value - truth).abs(), (high - low) / 2.0);
@@ -100,10 +103,14 @@ fn in_trials_of_forty_million() {
     for (name, sql) in questions() {
         let left_out = if std::env::var_os("AS_FIRST_WRITTEN").is_some() { PER_PHONE } else { "\0" };
         fs::write(site.path("job.sql"), sql.replace(left_out, "")).unwrap();
-        let report: Value = serde_json::from_str(&site.ok("job try job.sql --schema schema.toml --json")).unwrap();
+        let report: Value =
+            serde_json::from_str(&site.ok("job try job.sql --schema schema.toml --json")).unwrap();
         assert_eq!(report["source"]["fleet"], 40_000_000);
         let worst = worst_of(&report);
-        println!("{name}: {worst:.2?} of what is allowed; each phone counted {:.0} times", report["scale"].as_f64().unwrap());
+        println!(
+            "{name}: {worst:.2?} of what is allowed; each phone counted {:.0} times",
+            report["scale"].as_f64().unwrap()
+        );
         passed.iter_mut().zip(worst).for_each(|(count, worst)| *count += u32::from(worst <= 1.0));
     }
     println!("{} can be acted on, and {} by their intervals alone", passed[0], passed[1]);
@@ -119,10 +126,16 @@ fn events(place: usize) -> Vec<Event> {
         .integer("score", 70)
         .integer("opened_details", 1)
         .domain("link_domain", "https://pay.parcel-fee.co.uk/");
-    let scan = none().integer("latency_ms", if is_busy { 900 } else { 12 }).integer("flagged", 1).integer("shadow_flagged", 0);
+    let scan = none()
+        .integer("latency_ms", if is_busy { 900 } else { 12 })
+        .integer("flagged", 1)
+        .integer("shadow_flagged", 0);
     let each = [("warnings", warning), ("scans", scan)];
     let mut all = Vec::from_iter((0..if is_busy { 4 } else { 1 }).flat_map(|_| each.clone()));
-    all.push(("scam_reports", none().name("category", "payment").name("sender", "group").integer("was_warned", is_busy.into())));
+    all.push((
+        "scam_reports",
+        none().name("category", "payment").name("sender", "group").integer("was_warned", is_busy.into()),
+    ));
     all.push(("model_loads", none().name("result", if is_busy { "timeout" } else { "ok" })));
     all.extend((place < 3).then(|| ("settings_changes", none().name("turned", "off"))));
     let at = |(step, (table, columns))| Event::new(table, columns).at(START.time() - 6 * 3600 + step);
@@ -133,17 +146,22 @@ fn events(place: usize) -> Vec<Event> {
 fn numbers(report: &ReleaseReport) -> String {
     let [row] = &report.rows[..] else { panic!("{report:?}") };
     let total = |at: usize| {
-        let wide = report.columns.iter().position(|it| it.name == format!("{}_wide", report.columns[at].name));
+        let wide =
+            report.columns.iter().position(|it| it.name == format!("{}_wide", report.columns[at].name));
         row.estimates[wide.unwrap_or(at)].value.to_string()
     };
     let measures = row.measures.iter().map(|it| it.map_or("unknown".into(), |it| format!("{:.2}", it.value)));
-    Vec::from_iter(row.labels.iter().map(ToString::to_string).chain(report.counts().map(total)).chain(measures)).join(" ")
+    Vec::from_iter(
+        row.labels.iter().map(ToString::to_string).chain(report.counts().map(total)).chain(measures),
+    )
+    .join(" ")
 }
 
 /// No job has noise, and each lasts one day.
 #[tokio::test(flavor = "multi_thread")]
 async fn all_are_answered_together_by_whole_phones() {
-    let stage = Stage::start(Options { no_noise_jobs: true, schema: SCHEMA.into(), ..Options::default() }).await;
+    let stage =
+        Stage::start(Options { no_noise_jobs: true, schema: SCHEMA.into(), ..Options::default() }).await;
     let mut last = log(&stage, query::coverage::job("coverage", START, &schema())).await;
     for (name, sql) in questions() {
         let sql = sql.replace(", releases = '1w'", "").replace(", releases = '1h'", "");
@@ -156,11 +174,18 @@ async fn all_are_answered_together_by_whole_phones() {
         wait_until_offered(&stage.site, last).await;
     }
     let (deployment, (https, front)) = (stage.site.deployment(), to_front(&stage.site));
-    let config = Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::for_tests());
+    let config =
+        Config::shared(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::for_tests());
     let phones = Phones { config: config.with_schema(schema()), https, front };
     let upload = |place: usize| {
         let mut phone = Phone::open(phones.config.clone(), MemoryStorage::default()).unwrap();
-        let names = [("platform", "ios"), ("device_tier", "low"), ("arm", "control"), ("language", "pt"), ("region", "BR")];
+        let names = [
+            ("platform", "ios"),
+            ("device_tier", "low"),
+            ("arm", "control"),
+            ("language", "pt"),
+            ("region", "BR"),
+        ];
         let columns = Columns::default().integer("model_version", 4).integer("app_version", 6);
         phone.describe(names.into_iter().fold(columns, |all, (column, it)| all.name(column, it))).unwrap();
         phone.name_domains(true).unwrap();

@@ -86,11 +86,15 @@ fn numbers_of(job: &CheckedJob) -> (usize, usize) {
 
 /// What gives the length of a row's labels, or for a domain the most that it can be.
 fn label_bytes<'a>(job: &'a CheckedJob, domains: &'a [Domain]) -> impl Fn(&Row) -> usize {
-    let longest = |domain: &Domain| if let Domain::Names(names) = domain { names.iter().map(String::len).max() } else { None };
+    let longest = |domain: &Domain| {
+        if let Domain::Names(names) = domain { names.iter().map(String::len).max() } else { None }
+    };
     let beside = Notes::of(job).shown_dimensions(job).into_iter().skip(job.dimensions.len());
-    let of_domain = 64 + beside.map(|it| 8 + it.column.len() + longest(&it.domain).unwrap_or(0)).sum::<usize>();
+    let of_domain =
+        64 + beside.map(|it| 8 + it.column.len() + longest(&it.domain).unwrap_or(0)).sum::<usize>();
     move |row| {
-        let Some(number) = row.cohort.number().filter(|_| !job.is_opaque() && job.has_cohort(row.cohort)) else {
+        let Some(number) = row.cohort.number().filter(|_| !job.is_opaque() && job.has_cohort(row.cohort))
+        else {
             return of_domain;
         };
         let name = |(domain, at): (&Domain, u64)| match domain {
