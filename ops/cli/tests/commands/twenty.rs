@@ -83,7 +83,8 @@ fn worst_of(report: &Value) -> [f64; 2] {
             return [f64::INFINITY; 2];
         };
         let (error, margin) = ((value - truth).abs(), (high - low) / 2.0);
-        match column["kind"] == "rate" {
+        // A quotient of two tests is a rate too.
+        match column["kind"] == "rate" || column["kind"] == "measure" && high <= 1.0 {
             true => [error.max(margin) / POINTS; 2],
             false => [error, error.max(margin)].map(|it| it / (SHARE * truth.abs())),
         }
@@ -142,7 +143,7 @@ fn events(place: usize) -> Vec<Event> {
     (0..).zip(all).map(at).collect()
 }
 
-/// The labels of the only row, and then each selected count's total as it was released, and each measure.
+/// The labels of the only row, and then each selected count's total as it was released, and each measure or else its totals.
 fn numbers(report: &ReleaseReport) -> String {
     let [row] = &report.rows[..] else { panic!("{report:?}") };
     let total = |at: usize| {
@@ -150,7 +151,8 @@ fn numbers(report: &ReleaseReport) -> String {
             report.columns.iter().position(|it| it.name == format!("{}_wide", report.columns[at].name));
         row.estimates[wide.unwrap_or(at)].value.to_string()
     };
-    let measures = row.measures.iter().map(|it| it.map_or("unknown".into(), |it| format!("{:.2}", it.value)));
+    let unknown = || format!("{}/{}", row.estimates[1].value, row.estimates[2].value);
+    let measures = row.measures.iter().map(|it| it.map_or_else(unknown, |it| format!("{:.2}", it.value)));
     Vec::from_iter(
         row.labels.iter().map(ToString::to_string).chain(report.counts().map(total)).chain(measures),
     )
@@ -211,8 +213,10 @@ async fn all_are_answered_together_by_whole_phones() {
         "05 parcel-fee.co.uk BR 24",
         "06 ios 24 24 8 0",
         "07 BR 12",
-        "08 4 low 12.00 900.00 900.00",
-        "09 4 BR 1000.00",
+        // Each is somewhere in its bucket, which for 900 is from 871 to 949.
+        "08 4 low 12.25 937.65 947.13",
+        // So few phones may all be at the cap, for all that the totals show.
+        "09 4 BR 24/24",
         "10 4 payment 12 0.67",
         "11 4 70 0.33",
         "12 pt 24 24 0",
