@@ -17,5 +17,5 @@ browse("the page shows rates per phone, percentiles without their classes, and w
   assert.doesNotMatch(await textOf(page, "main select, main label, main h1, main h2"), /\bclass\b/i);
 
   await open(page, "05-top-domains-by-region", { by: "region", "where.link_domain": "parcel-fee.co.uk", count: "warnings" });
-  assert.match(await textOf(page, "main table"), /BR24/);
+  assert.match(await textOf(page, "main table"), /BR(at least )?24 /);
 });
