@@ -22,8 +22,8 @@ export async function load(series, current, query, fetched) {
   for (const id of new Set(schedule.map((release) => release.job))) {
     if (!jobs.has(id)) jobs.set(id, jobOf(await once(fetched, `jobs/${id}`)));
   }
-  const lengths = job.releases.map(({ length }) => length);
-  const length = lengths.find((length) => String(length) === query.get("every")) ?? lengths[0];
+  const { lengths, usual } = lengthsOf(job, summary, schedule);
+  const length = lengths.find((length) => String(length) === query.get("every")) ?? usual;
   const ofLength = schedule.filter((release) => release.lengths.includes(length));
   const { back, pages, shown } = onePage(begun(ofLength, summary, now).map((it) => (isByDay(job) ? asDay(it) : it)), query);
   const read = reader(series, logged, schedule, fetched);
@@ -63,7 +63,16 @@ export async function load(series, current, query, fetched) {
   const per = (release, cohorts) => release?.report && sumFor(job, release, cohorts).per;
   const perInChart = per(releases.findLast(({ report }) => report), wanted);
   const perInTable = per(chosen.release, inTable.at(-1)) ?? perInChart;
-  return { job, now, length, summedBy, perInChart, perInTable, back, pages, releases, heldBack, rate, openingRate, ...chosen };
+  return { job, now, lengths, length, summedBy, perInChart, perInTable, back, pages, releases, heldBack, rate, openingRate, ...chosen };
+}
+
+/** The lengths of a job's releases, with a lead-in's. That is the `usual` one until the job has its own shortest out. */
+function lengthsOf(job, { lead_in: leadIn }, schedule) {
+  const own = job.releases.map(({ length }) => length);
+  const has = (length) => (release) => release.lengths.includes(length);
+  if (own.includes(1) || !schedule.some(has(1))) return { lengths: own, usual: own[0] };
+  const isOut = schedule.filter(has(own[0])).some(({ standing }) => standing === "released");
+  return { lengths: [1, ...own], usual: leadIn && !isOut ? 1 : own[0] };
 }
 
 /** The releases of `series` that start in the slot `from` or later. */

@@ -113,7 +113,9 @@ impl Shared {
             |build| endorsing::days_endorsed(catalog, endorsers, Subject::Build(build), today);
         let jobs = self.summaries(catalog, catalog.jobs_logged_from(0));
         let mut spent = BTreeMap::<_, Vec<_>>::new();
-        jobs.iter().for_each(|job| spent.entry(&job.name).or_default().extend(job.spending));
+        jobs.iter()
+            .filter(|job| job.leads_into.is_none())
+            .for_each(|job| spent.entry(&job.name).or_default().extend(job.spending));
         let costs: BTreeMap<_, _> =
             spent.into_iter().map(|(name, all)| (name, running_cost(all.into_iter()))).collect();
         let report = |summary: &JobSummary| {

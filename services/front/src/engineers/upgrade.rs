@@ -7,7 +7,10 @@ use query::rolls;
 use tokio::time::sleep;
 use transport::Problem;
 
-use super::{Shared, compute, create::append_measuring, measuring::Measuring, starting, teams::Caller};
+use super::{
+    Shared, compute, create::append_measuring, lead_ins::is_lead_in, measuring::Measuring, starting,
+    teams::Caller,
+};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -33,7 +36,7 @@ async fn try_adding_rolls(shared: &Shared) -> Result<(), Problem> {
     // One that was retired stays so.
     let sorted = move || {
         let rolls: Arc<[_]> = jobs.into_iter().filter(|it| rolls::demands(it).is_some()).collect();
-        Ok((rolls, Vec::from_iter(running.into_iter().filter(|it| rolls::can_have(it)))))
+        Ok((rolls, Vec::from_iter(running.into_iter().filter(|it| rolls::can_have(it) && !is_lead_in(it)))))
     };
     let (mut ever_logged, running) = compute(sorted).await?;
     for job in running {
