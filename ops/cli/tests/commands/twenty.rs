@@ -41,7 +41,8 @@ fn questions() -> BTreeMap<String, String> {
 #[test]
 fn all_fit_in_one_deployment_with_the_jobs_that_measure_them() {
     let all = Vec::from_iter(questions().into_iter().map(|(name, sql)| NamedSql { name, sql }));
-    assert_eq!((all.len(), why_refused_by_any(all, &schema(), START.time() - 3600)), (20, None));
+    assert_eq!(all.len(), 20);
+    assert_eq!(why_refused_by_any(all, &schema(), START.time() - 3600, Fleet::default().parts), None);
 }
 
 /// Each was first written with no `per`, and two of them in SQL that is refused.
