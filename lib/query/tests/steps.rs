@@ -2,7 +2,9 @@
 
 use protocol::{Job, Slot};
 use query::{Caveat, Fleet, Schema, SqlError, compile, plan};
-use question::{Question, sentence};
+use question::{Expr, Question, Reached, Row, Value, sentence};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 
 const SCHEMA: &str = r#"
     table = [
@@ -150,4 +152,50 @@ fn a_plan_goes_by_the_phones_that_reach_a_counted_step() {
         plan.releases[0].cohorts_released.round()
     };
     assert_eq!([1, 6].map(released), [3.0, 0.0]);
+}
+
+#[test]
+fn no_splice_of_such_jobs_panics_or_is_accepted_with_a_cap_that_cuts() {
+    let jobs = [
+        "region , COUNT ( DISTINCT s . phone ) FROM scans s WHERE ms > 9 GROUP BY region HAVING COUNT ( DISTINCT phone ) > 5",
+        "COUNTIF ( step >= 2 ) / COUNT ( * ) AS r FROM DAYS ( warnings ( NOT was_reported ) ) d WHERE d . step <> 3",
+        "COUNTIF ( step = 2 OR region = 'BR' ) FROM STEPS ( warnings ( action = 'trusted' ) , scans , steps ) ORDER BY 1",
+    ]
+    .map(|it| Vec::from_iter(it.split(' ')));
+    let (schema, mut dice, mut accepted) = (schema(), ChaCha8Rng::seed_from_u64(0), 0);
+    for _ in 0..20_000 {
+        let (mut words, other) = (jobs.choose(&mut dice).unwrap().clone(), jobs.choose(&mut dice).unwrap());
+        let [cut, graft] = [words.len(), other.len()].map(|length| {
+            let start = dice.random_range(0..length);
+            start..length.min(start + dice.random_range(0..6))
+        });
+        words.splice(cut, other[graft].iter().copied());
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({WEEKLY}) {}", words.join(" "));
+        let Ok(job) = compile("a", &sql, &schema, Slot(0)) else { continue };
+        let question: Question = job.question.parse().unwrap();
+        accepted += usize::from(question.has_steps());
+        for phone in
+            ["BR", "IN"].map(|it| Region(Value::Name(it.into()))).iter().filter(|_| question.has_steps())
+        {
+            let rows = Vec::from_iter((1..=question.steps.len()).map(|step| Reached::new(step, phone)));
+            let passing =
+                || rows.iter().filter(|row| question.filter.iter().all(|it| it.holds(row, 0) == Some(true)));
+            for counter in &job.counters {
+                let adds = question.select.get(&counter.name).unwrap_or(&Expr::ONE);
+                assert!(
+                    passing().filter_map(|row| adds.integer(&row, 0)).sum::<i64>() <= counter.cap.into(),
+                    "{sql}"
+                );
+            }
+        }
+    }
+    assert!(accepted > 500, "{accepted}");
+}
+
+struct Region(Value);
+
+impl Row for &Region {
+    fn get(&self, column: &str) -> Option<&Value> {
+        (column == "region").then_some(&self.0)
+    }
 }
