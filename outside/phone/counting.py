@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from typing import Any
 
 from . import domains, jobs, questions, sampling
 from .messages import JOB, days_touched
@@ -16,36 +17,54 @@ class Limits:
     daily_rho: float = 0.007125
     daily_delta: float = 1e-9 / 28
     work: float = 131_072
+    effort: float = 262_144
 
 
-NO_LIMITS = Limits(False, math.inf, 1, 1, math.inf, math.inf, math.inf)
+NO_LIMITS = Limits(False, math.inf, 1, 1, math.inf, math.inf, math.inf, math.inf)
 
 
 def answered(offered_jobs, slot, limits):
     """For each job in turn, whether the phone answers it."""
-    spent = 0, 0, 0
+    spent = 0, 0, 0, 0
     for job in offered_jobs:
         with_it = [before + more for before, more in zip(spent, reserved(job, limits), strict=True)]
         fits = slot in job.slots and job.k >= limits.k and bool(job.budget or not limits.needs_noise)
         if job.budget:
             fits = fits and job.budget.epsilon <= limits.epsilon and job.budget.delta <= limits.delta
             fits = fits and affords_an_answer(job)
-        fits = (
-            fits and with_it[0] <= limits.daily_rho and with_it[1] <= limits.daily_delta and with_it[2] <= limits.work
-        )
+        most = limits.daily_rho, limits.daily_delta, limits.work, limits.effort
+        fits = fits and all(total <= limit for total, limit in zip(with_it, most, strict=True))
         spent = with_it if fits else spent
         yield fits
 
 
 def reserved(job, limits):
-    """A day's rho, delta and work. Encoding a job is slow, so work is left out where it has no limit."""
+    """A day's rho, delta, work and effort. Encoding a job is slow, so work is left out where it has no limit."""
     fields = job.max_cohorts * (len(jobs.caps(job)) + len(job.dimensions))
-    subtotals = len(job.dimensions) * len(job.question.encode()) if "true" in job.question else 0
-    work = len(JOB.write(job)) + subtotals + 1024 + 64 * fields if limits.work < math.inf else 0
+    subtotals = len(job.dimensions) if "true" in job.question else 0
+    has_work = limits.work < math.inf and not job.question.startswith('{"edition":')
+    work = len(JOB.write(job)) + subtotals * len(job.question.encode()) + 1024 + 64 * fields if has_work else 0
+    has_effort = limits.effort < math.inf
+    counting = work, (1 + subtotals) * effort_of_a_level(job) + effort_of_placing(job) + fields if has_effort else 0
     if not job.budget:
-        return 0, 0, work
+        return 0, 0, *counting
     days = days_touched(job.slots)
-    return jobs.rho(job.budget.epsilon, job.budget.delta) / days, job.budget.delta / days, work
+    return jobs.rho(job.budget.epsilon, job.budget.delta) / days, job.budget.delta / days, *counting
+
+
+def effort_of_a_level(job: Any) -> int:
+    adding = sum(24 + len(counter.name.encode()) // 16 for counter in job.counters)
+    return 96 + 14 * int(job.question.count("{")) + len(job.question.encode()) // 16 + adding
+
+
+def effort_of_placing(job: Any) -> int:
+    total = 0
+    for dimension in job.dimensions:
+        kind, terms = dimension.domain
+        search = {"listed": 1024, "opaque": 3072 + 2 * job.question.count(",")}.get(kind, 0)
+        names = sum(2 + len(name.encode()) // 16 for name in terms) if kind == "names" else 0
+        total += 24 + len(dimension.column.encode()) + search + names
+    return total
 
 
 def affords_an_answer(job):

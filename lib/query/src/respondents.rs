@@ -68,8 +68,12 @@ pub fn job_for(measured: &Job, first: Day, schema: &Schema) -> Option<Job> {
 
 /// Whether `job` does for `measured` what [`job_for`]'s would, in its own term or a later one.
 pub fn serves(job: &Job, measured: &Job) -> bool {
-    lasts(job, is_long(measured).then_some(measured))
-        && job.k <= THRESHOLD
+    lasts(job, is_long(measured).then_some(measured)) && suits(job, measured)
+}
+
+/// Whether it does so while both run.
+pub fn suits(job: &Job, measured: &Job) -> bool {
+    job.k <= THRESHOLD
         && job.releases.iter().all(|it| it.length == period(measured))
         && tells_apart(job, Notes::of(measured).needed_schema())
 }
@@ -90,7 +94,7 @@ pub(crate) fn term(hours: u32, long: Option<&Job>, first: Day, epsilon: f64, not
     Job {
         name: if hours == 24 { "respondents-1d".into() } else { format!("respondents-{hours}h") },
         question: String::new(),
-        notes: Notes { owner: "tally".into(), renews, ..notes }.text(),
+        notes: Notes { owner: admission::pauses::DEPLOYMENT.into(), renews, ..notes }.text(),
         dimensions: Vec::new(),
         counters: Vec::new(),
         max_cohorts: 1,

@@ -4,11 +4,11 @@
 //! so it gives them their share of the check-ins and their phone-days. Jobs share one if phones skip them for the same
 //! reasons. See journal/rolls.md.
 
-use std::{collections::BTreeSet, num::NonZeroU64};
+use std::collections::BTreeSet;
 
 use phone::coverage::{HOURS_COVERED, SCHEMA_SIZE};
 use protocol::{CohortKey, Day, Dimension, Domain, Job};
-use question::{Expr, Notes, Question, Sample, Value, domain_name};
+use question::{Expr, Notes, Question, Value, domain_name};
 
 use crate::{
     Caveat, Schema,
@@ -147,6 +147,7 @@ pub fn demands(job: &Job) -> Option<Demands> {
     }
     let asked: Question = job.question.parse().ok()?;
     let schema = asked.filter.as_ref()?.nodes().into_iter().find_map(|it| match it {
+        Expr::Between(_, None, Some(0)) => Some(0),
         Expr::Between(_, None, Some(too_old)) => too_old.checked_add(1),
         _ => None,
     })?;
@@ -199,12 +200,11 @@ fn regions_of(job: &Job) -> Vec<Value> {
 
 /// A phone that was given no schema skips nothing for want of one, so it is counted.
 fn question(demands: Demands, rollup: bool, regions: &[Value]) -> Question {
-    let is_too_old = Expr::column(SCHEMA_SIZE).between(None, Some(demands.schema.saturating_sub(1)));
+    // No schema has a size of 0. Phones would skip a job that tested for less, since the column has no such value.
+    let is_too_old = Expr::column(SCHEMA_SIZE).between(None, Some(demands.schema.saturating_sub(1).max(0)));
     let filter = Expr::Case(vec![(is_too_old, Expr::Value(Value::Integer(0))), (Expr::ONE, Expr::ONE)]);
-    // A unit of 1 changes nothing, but for who can read it.
-    let unit = (demands.edition > 2).then(|| (HOURS_COVERED.into(), NonZeroU64::MIN));
-    let sample = Some(Sample { unit: unit.into_iter().collect(), ..Sample::default() });
-    let question = Question { rollup, sample, ..of_every_check_in() }.filtered(filter);
+    let least_edition = (demands.edition > 2).then_some(3);
+    let question = Question { least_edition, rollup, ..of_every_check_in() }.filtered(filter);
     let question = question.selecting(HOURS_COVERED, coverage::hours_covered().1);
     let case = |(at, region): (usize, &Value)| {
         (Expr::In(Expr::column(REGION).into(), [region.clone()].into()), Expr::Value(Value::Name(domain(at))))
