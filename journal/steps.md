@@ -20,6 +20,8 @@ We planned six bytes for each of 512 jobs: the release, and the step with and wi
 - **A late action brings a row back.** Unchecked, a block after a report would count the report again in the next week, and one warning could be both steps of `STEPS(warnings, warnings(was_reported))`.
 - **A section that the meter holds back takes no step**, so a later row can. An upload that may have counted keeps its steps, so nobody counts twice.
 
+**Each step searches its own table**, from the place of the row that took the one before. The first version made one pass over all tables for each job. A job's fixed time pays for one table, and a schema can have any number.
+
 ## How near it is
 The real phone is tested against one rule, over 40 random lives with refusals, lost receipts and missed days: a week has exactly the days that its saved uploads carried.
 These are that rule's errors against the true distinct phones of seven calendar days, simulated with no noise. Each phone has a lasting chance of events. The first row has 100,000 phones and the second 600,000, so chance moves them by about 0.1 and 0.2 points.

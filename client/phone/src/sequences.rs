@@ -47,9 +47,16 @@ impl Sequences {
         let job = short(&item.job.id());
         let place = self.0.iter().position(|it| it.job == job);
         let counted = place.map_or_else(Progress::default, |place| self.0[place].counted);
-        let mut sealed = counted;
-        for (table, day, row) in tables.in_order(item).take_while(|_| !cutoff.has_passed()) {
-            sealed.advance(&item.question.steps, table, day.unwrap_or(slot.day()), &row);
+        let (steps, mut sealed, mut first) = (&item.question.steps, counted, 0);
+        // Each step looks only at its own table, so that the job's effort bounds the time, however many tables the app has.
+        while let Some(next) = sealed.next(steps) {
+            let (before, rows) = (sealed, tables.rows_from(item, &next.from, first));
+            let taking = rows.take_while(|_| !cutoff.has_passed()).find(|row| {
+                sealed.advance(steps, &next.from, row.day().unwrap_or(slot.day()), row);
+                sealed != before
+            });
+            let Some(row) = taking else { break };
+            first = row.place() + 1;
         }
         match place {
             Some(place) => self.0[place].sealed = sealed,

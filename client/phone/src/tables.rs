@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use protocol::{Day, Slot};
-use question::{CHECK_INS, MAX_STEPS, Value, WARNINGS};
+use question::{CHECK_INS, Value, WARNINGS};
 
 use crate::{
     Action, Columns, Config, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS, RECENT_HOURS, WARNINGS_RECENT,
@@ -21,8 +21,6 @@ static ONE: Value = Value::Integer(1);
 pub(crate) struct Tables<'a> {
     /// Each table's rows for each cursor, oldest first.
     rows: BTreeMap<(Cursor, &'a str), Vec<Row<'a>>>,
-    /// The table of each of those rows and its place there, oldest first across all tables.
-    order: Vec<(Cursor, &'a str, usize)>,
     /// The columns that describe the phone.
     pub phone: &'a Columns,
     /// The size of the smallest schema of which the state has an outline.
@@ -33,6 +31,7 @@ pub(crate) struct Tables<'a> {
 pub(crate) enum Row<'a> {
     Event {
         row: &'a rows::Row,
+        place: usize,
         hours_ago: Option<Value>,
         /// Only for the cursors by whole days.
         days_ago: Option<Value>,
@@ -54,11 +53,11 @@ impl<'a> Tables<'a> {
     /// For an upload that is sealed at `moment`.
     pub fn of(state: &'a State, moment @ Moment { now, .. }: Moment, config: &Config) -> Self {
         let ever = Action::EVER.map(|it| config.fills_in(it.0).then_some(it));
-        let (mut tables, mut order) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let mut tables = BTreeMap::<_, Vec<_>>::new();
         let covered = state.rows.covered(moment);
         for cursor in Cursor::ALL.into_iter().filter(|_| moment.takes_rows) {
             let (mut seen, mut recent) = (BTreeMap::<_, i64>::new(), 0);
-            for row in state.rows.due(cursor, moment) {
+            for (place, row) in state.rows.due(cursor, moment).enumerate() {
                 let days_ago = match row.event.hour.and_then(|hour| covered.days_ago(hour.day())) {
                     _ if !cursor.is_by_day() => None,
                     Some(days) => Some(Value::Integer(days.into())),
@@ -68,7 +67,7 @@ impl<'a> Tables<'a> {
                 let (table, hours_ago) = (row.event.table.as_str(), row.event.hour.map(age));
                 let with = |actions, earlier_action, as_counted| {
                     let (hours_ago, days_ago) = (hours_ago.clone(), days_ago.clone());
-                    Row::Event { row, hours_ago, days_ago, ever, actions, earlier_action, as_counted }
+                    Row::Event { row, place, hours_ago, days_ago, ever, actions, earlier_action, as_counted }
                 };
                 let as_counted = row
                     .told(cursor)
@@ -78,14 +77,11 @@ impl<'a> Tables<'a> {
                 let is_recent = row.event.hour.is_some_and(|hour| now <= hour.plus(RECENT_HOURS));
                 *seen.entry(table).or_default() += new;
                 recent += new * i64::from(table == WARNINGS && is_recent);
-                let rows = tables.entry((cursor, table)).or_default();
-                order.extend(cursor.is_by_day().then_some((cursor, table, rows.len())));
-                rows.push(with(row.actions, None, as_counted));
+                tables.entry((cursor, table)).or_default().push(with(row.actions, None, as_counted));
             }
             if cursor.is_by_day() {
                 continue;
             }
-            order.push((cursor, CHECK_INS, 0));
             let mut coverage = coverage_columns(&covered, state.rows.least_schema(), config);
             if config.fills_in(WARNINGS_RECENT) {
                 coverage.insert(WARNINGS_RECENT.into(), Value::Integer(recent.min(MAX_WARNINGS as i64)));
@@ -97,7 +93,7 @@ impl<'a> Tables<'a> {
                 .insert((cursor, CHECK_INS), vec![Row::CheckIn { columns: &state.columns, seen, coverage }]);
         }
         let least_outlined = state.outlines.first().map_or(0, |it| it.size);
-        Self { rows: tables, order, phone: &state.columns, least_outlined }
+        Self { rows: tables, phone: &state.columns, least_outlined }
     }
 
     /// Without the rows of apps that would have skipped the job. Where no outline says so, only the row itself can.
@@ -111,17 +107,28 @@ impl<'a> Tables<'a> {
         rows.filter(move |row| !matches!(row, Row::Event { row, .. } if is_too_old(row)))
     }
 
-    /// The rows of the tables that the steps of `item` name, oldest first. Each comes with its table, and an event with its day.
-    pub fn in_order(&self, item: &'a Answered<'a>) -> impl Iterator<Item = (&str, Option<Day>, &Row<'a>)> {
-        let is_named =
-            |table: &str| item.question.steps.iter().take(MAX_STEPS).any(|step| step.from == table);
-        let named =
-            self.order.iter().filter(move |(cursor, table, _)| *cursor == item.cursor && is_named(table));
-        named.filter_map(|&(cursor, table, place)| match &self.rows[&(cursor, table)][place] {
-            Row::Event { row, .. } if row.schema < item.least_schema => None,
-            event @ Row::Event { row, .. } => Some((table, row.event.hour.map(Slot::day), event)),
-            check_in => Some((table, None, check_in)),
-        })
+    /// The rows of `table` for a step of `item`, from the [place](Row::place) `first` on.
+    pub fn rows_from(
+        &self,
+        item: &'a Answered<'a>,
+        table: &'a str,
+        first: usize,
+    ) -> impl Iterator<Item = &Row<'a>> {
+        let rows = self.rows.get(&(item.cursor, table)).map_or(&[][..], |it| it);
+        let later = rows[rows.partition_point(|row| row.place() < first)..].iter();
+        later.filter(|row| !matches!(row, Row::Event { row, .. } if row.schema < item.least_schema))
+    }
+}
+
+impl Row<'_> {
+    /// It is greater for a later row, of whichever table.
+    pub fn place(&self) -> usize {
+        if let Self::Event { place, .. } = self { *place } else { 0 }
+    }
+
+    /// That of an event.
+    pub fn day(&self) -> Option<Day> {
+        if let Self::Event { row, .. } = self { row.event.hour.map(Slot::day) } else { None }
     }
 }
 

@@ -48,10 +48,9 @@ pub struct Reached<R> {
 impl Progress {
     /// Takes the `steps` that `row` passes, which is of this `table` and `day`. One event takes one step at most.
     pub fn advance(&mut self, steps: &[Step], table: &str, day: Day, row: &impl Row) {
-        let steps = &steps[..steps.len().min(MAX_STEPS)];
         for _ in 0..row.times() {
             let taken = usize::from(self.taken);
-            let Some(next) = steps.get(taken).filter(|next| next.is_passed_by(table, row)) else { return };
+            let Some(next) = self.next(steps).filter(|next| next.is_passed_by(table, row)) else { return };
             // A late action brings back a row that has had its turn, and whose place in its own day is no longer known.
             let mut earlier = iter::successors(row.as_counted(), Row::as_counted);
             let has_had_its_turn =
@@ -64,9 +63,9 @@ impl Progress {
         }
     }
 
-    /// Whether no row can take any more of these `steps`.
-    pub fn is_complete(self, steps: &[Step]) -> bool {
-        usize::from(self.taken) >= steps.len().min(MAX_STEPS)
+    /// The one of these `steps` that a row can take now, if any is left.
+    pub fn next(self, steps: &[Step]) -> Option<&Step> {
+        steps.iter().take(MAX_STEPS).nth(self.taken.into())
     }
 
     /// The rows for the steps that have been taken since `earlier`, on a phone with these columns.

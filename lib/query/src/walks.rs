@@ -62,7 +62,7 @@ impl<'a> Walks<'a> {
                 .iter()
                 .filter(|_| progress != before)
                 .for_each(|phone| upload(day, &progress.since(before, phone)));
-            if progress.is_complete(&self.question.steps) {
+            if progress.next(&self.question.steps).is_none() {
                 break;
             }
         }

@@ -97,4 +97,8 @@ async fn a_phone_is_once_in_each_release_and_a_sum_says_so() {
     assert_eq!(answered(&earlier), (11, [1.0; 2], false));
     let steps = read(&stage, "get later 1");
     assert_eq!(Vec::from_iter(steps.rows[0].estimates[1..].iter().map(|it| it.value)), [11, 7]);
+
+    let mut console = stage.site.start("console");
+    let link = crate::console::link(&mut console);
+    tokio::task::block_in_place(|| crate::console::in_a_browser("steps.test.js", &[("LINK", &link)]));
 }
