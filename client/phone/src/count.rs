@@ -6,6 +6,7 @@ use zeroize::Zeroizing;
 use crate::{
     Cutoff,
     agenda::{Agenda, Answered},
+    arm::{self, Enrolment},
     reading::Verified,
     sequences::Sequences,
     tables::Tables,
@@ -19,17 +20,22 @@ pub(crate) fn record<'a>(
     agenda: &'a Agenda<'a>,
     tables: &Tables<'a>,
     sequences: &mut Sequences,
+    enrolment: Option<&Enrolment>,
     cutoff: &Cutoff<'_>,
 ) -> (Zeroizing<Vec<u8>>, bool) {
     let (mut sections, mut coins) = (Vec::new(), coins());
     for item @ Answered { section, job, question, .. } in &agenda.answered {
-        if question.has_steps() {
+        if question.has_steps() && question.rollout.is_none() {
             let rows = sequences.advance(item, verified.slot, tables, cutoff);
             sections.push((*section, question.cells(job, rows.iter(), &*verified.known, &mut coins)));
             continue;
         }
         let in_time = tables.rows(item).take_while(|_| !cutoff.has_passed());
-        sections.push((*section, question.cells(job, in_time, &*verified.known, &mut coins)));
+        let cells = match question.rollout {
+            None => question.cells(job, in_time, &*verified.known, &mut coins),
+            Some(_) => arm::cells(enrolment, item, verified, in_time, &mut coins),
+        };
+        sections.push((*section, cells));
     }
     let is_in_time = !cutoff.has_passed();
     if !is_in_time {
