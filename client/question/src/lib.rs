@@ -21,6 +21,7 @@ pub mod domain_name;
 mod expr;
 mod hints;
 mod notes;
+mod rollout;
 mod sample;
 mod sentence;
 mod steps;
@@ -33,7 +34,7 @@ use std::{
     str::FromStr,
 };
 
-use protocol::{Counter, Dimension, Job};
+use protocol::{Counter, Dimension, Hash, Job};
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
@@ -43,6 +44,7 @@ pub use crate::{
     expr::{Expr, Row, Value},
     hints::OPENS_ITS_OWN_TESTS,
     notes::{Classes, Formula, LeadsInto, MAX_ORDER, Measure, Notes, Order, Pair},
+    rollout::{Criteria, Criterion, Rollout, Stage},
     sample::Sample,
     sentence::sentence,
     steps::{MAX_STEPS, Progress, Reached, STEP, STEPS, Step},
@@ -93,6 +95,12 @@ pub struct Question {
     /// Whether a row waits until its UTC day has ended. The column `event_date` then says how many days ago that day was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole_days: bool,
+    /// With this, a phone answers only if it has joined that rollout, and its cohort is its arm.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<Rollout>,
+    /// See [`attachments`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attach: Vec<Hash>,
     /// With these, the rows that are counted are those of [`STEPS`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub steps: Vec<Step>,
@@ -127,6 +135,8 @@ impl Question {
             needs: BTreeMap::new(),
             sample: None,
             whole_days: false,
+            rollout: None,
+            attach: Vec::new(),
             steps: Vec::new(),
             beside: Vec::new(),
             others: Vec::new(),
@@ -154,6 +164,7 @@ impl Question {
         match () {
             () if self.least_edition.is_some() => 3,
             () if self.has_means() || self.has_units() || !self.beside.is_empty() || self.has_steps() => 3,
+            () if self.rollout.is_some() || !self.attach.is_empty() => 3,
             () if self.sample.is_some() || self.whole_days => 2,
             () => 1,
         }
