@@ -68,7 +68,7 @@ Keepers take old lines until they have a vote in the new register, since other p
 | Its own copies, at `c65d3f36` | 112, 117, 266 | 221, 221, 511 | 275, 262, 666 |
 | The register, with nothing else changed | 85, 97, 101 | 198, 213, 222 | 230, 247, 259 |
 
-The third run of the old build was starved, and saved only 390 a second.
+The third run of the old build was starved, and saved only 390 a second. The serving thread's rounds then went from 10 ms to 50. What that gains alone is not known, since all four runs that were to show it were starved.
 
 `standby::the_standby_of_a_large_fleet_serves_within_ten_seconds` gave the register 400 million made-up accounts in one run, with 70 ms on each of the issuers' round trips. It ran once, on a test build and three busy cores.
 
