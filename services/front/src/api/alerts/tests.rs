@@ -258,6 +258,15 @@ fn an_alert_that_cannot_be_had_is_refused_with_what_would_work() {
 }
 
 #[test]
+fn the_phones_that_lack_recent_warnings_are_measured() {
+    let edition = |sql: &str| query::coverage::edition(&compile(sql).unwrap());
+    assert_eq!([edition(EXAMPLE), edition(&EXAMPLE.replace("warnings_recent", "warnings_seen"))], [3, 1]);
+    let job = compile(EXAMPLE).unwrap();
+    let rolls = query::rolls::lacking(&job, Slot(FIRST).day(), &Schema::EXAMPLE.parse().unwrap(), &[]);
+    assert!(rolls.iter().any(|it| query::rolls::demands(it).is_some_and(|it| it.edition == 3)));
+}
+
+#[test]
 fn any_text_as_an_alert_is_refused_or_names_a_measure() {
     let pieces = ["warned", "warned", " rises", ">", "<", "=", "%", ",", " ", "0.2", "1e999", "-", "é", "5"];
     let (mut dice, mut accepted) = (ChaCha8Rng::seed_from_u64(1), 0);
