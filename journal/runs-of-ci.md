@@ -15,6 +15,8 @@ Every run, with each failure's cause. A run that passes on a commit is recorded 
 | `2163fe1d` | Another machine, cold | 2,301 of 2,302 passed in `waiting`, so the later stages did not run | `creating_a_running_job_again_logs_…` logged a job by hand just as a front's first look for jobs without rolls was retried. That look now takes only jobs that were logged before the front started |
 | `eaf1b6c1`, the first without Raft | Warm, beside two clusters under load and a build, at a load of up to 164 | `computing`, `outside` and `taint` passed. 1,879 of 1,883 passed in `waiting`, in 409 s. All 122 passed in `deadlines`, in 718 s | Four tests expected an old file's grants or endorsers to be ignored, and such a file is now refused. They failed every time |
 | `e743b277` | A fresh clone, on a quiet machine | 424 of 425 passed in `computing`, so the later stages did not run | One more call by the fleet had changed every simulated schedule. In seed 10 of `restores-in-turn`, the simulator wiped the only ledger disk with a new build, though a restored peer still failed `/readyz` and said that it lacked blobs. It had asked only whether that peer served. It now heeds that problem too |
+| `c65d3f36` | A fresh clone, on a quiet machine | All passed, in 1,466 s | |
+| `c65d3f36` | Another machine, cold | All passed | |
 
 The simulator's seeds 1 to 2,000 all passed on nodes at `a2f7b9e4`. That has the new rule for sealing and the mended refill, and lacks the last change to how a count reads ahead.
 At `2163fe1d`, 202 of the seeds from 2,001 on passed before we stopped them, and none failed.

@@ -6,10 +6,12 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use classifier::{Classifier, links};
 use phone::{Action, Columns, Event, MemoryStorage, Phone, Value, Warning};
-use protocol::{Day, Slot};
+use protocol::{Day, Slot, Slots};
 use query::{DrawnRow, Fleet, Schema};
 use question::{Row, WARNINGS};
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+use super::outbreak;
 
 /// The two models that are compared. The example jobs expect these numbers, so `models/1` and `models/2` are published
 /// under them.
@@ -34,6 +36,7 @@ const REPORTS_UNWARNED: f64 = 0.3;
 pub struct App {
     guesses: query::Crowd,
     models: BTreeMap<u32, Classifier>,
+    outbreak: Slots,
 }
 
 /// What some phones really saw, which no server ever learns.
@@ -48,9 +51,13 @@ pub struct Truth {
 
 impl App {
     /// `models` has a classifier for each of [`VERSIONS`].
-    pub fn new(models: BTreeMap<u32, Classifier>) -> Result<Self> {
+    pub fn new(models: BTreeMap<u32, Classifier>, outbreak: Slots) -> Result<Self> {
         let schema: Schema = Schema::EXAMPLE.parse()?;
-        Ok(Self { guesses: query::Crowd::with_commonest(REGIONS, &schema, &Fleet::default()), models })
+        Ok(Self {
+            guesses: query::Crowd::with_commonest(REGIONS, &schema, &Fleet::default()),
+            models,
+            outbreak,
+        })
     }
 
     /// Has the phone with this `number`, which runs this `version`, record what it has seen since its last upload, for one in the hour of `now`.
@@ -71,22 +78,24 @@ impl App {
         phone.describe(description.integer("model_version", version.into()))?;
         phone.name_domains(true)?;
 
-        let times = times_of_links(Slot::at(now), dice);
-        let events = times.into_iter().flat_map(|time| self.meet_a_link(version, time, dice));
+        let region =
+            phone.description().get("region").context("the example schema has no region")?.to_string();
+        let is_hit = region == outbreak::REGION && self.outbreak.contains(Slot::at(now));
+        let times = if is_hit { vec![now; outbreak::LINKS] } else { times_of_links(Slot::at(now), dice) };
+        let events = times.into_iter().flat_map(|time| self.meet_a_link(version, time, is_hit, dice));
         let events: Vec<_> = events.collect();
         let warnings = events.iter().filter(|event| event.table == WARNINGS).count() as u64;
         phone.record_events(events)?;
 
-        let region =
-            phone.description().get("region").context("the example schema has no region")?.to_string();
         let counted = BTreeMap::from([((region, version), warnings)]);
         Ok(Truth { phones: 1, warned: (warnings > 0).into(), warnings: counted })
     }
 
     /// The events that follow from one link.
-    fn meet_a_link(&self, version: u32, time: u64, dice: &mut impl Rng) -> Vec<Event> {
+    fn meet_a_link(&self, version: u32, time: u64, of_outbreak: bool, dice: &mut impl Rng) -> Vec<Event> {
         let mut link = links::random(dice, scam_share(Slot::at(time).day()));
-        if link.is_scam && dice.random_bool(CAMPAIGN_SHARE) {
+        if of_outbreak || link.is_scam && dice.random_bool(CAMPAIGN_SHARE) {
+            link.is_scam = true;
             let (domain, _) =
                 CAMPAIGN_DOMAINS.choose_weighted(dice, |(_, weight)| *weight).expect("the weights are sound");
             link.url = format!("https://postowl.{domain}/track/fee/{}", dice.random_range(10_000..100_000));
@@ -158,7 +167,6 @@ fn pick(row: &DrawnRow<'_>, columns: &[&str]) -> Columns {
 
 #[cfg(test)]
 mod tests {
-    use protocol::Slots;
     use query::Total;
     use question::Formula;
 

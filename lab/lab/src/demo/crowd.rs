@@ -22,7 +22,7 @@ use phone::{
     Advice, CheckedModel, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Step, Verdict,
 };
 use platform::Clock;
-use protocol::{Hash, Slot};
+use protocol::{Hash, Slot, Slots};
 use tokio::{sync::Mutex, task::JoinSet, time::sleep};
 use transport::{Bytes, StatusCode};
 
@@ -63,7 +63,7 @@ struct TokenLines<'a> {
 
 impl Crowd {
     /// Waits until the stage's jobs and models are offered, and downloads the models.
-    pub async fn gather(stage: &Stage, phones: u32) -> Result<Self> {
+    pub async fn gather(stage: &Stage, phones: u32, outbreak: Slots) -> Result<Self> {
         let deployment = stage.deployment();
         let config = Config::shared(deployment.trust()?, deployment.endorsers()?, Limits::for_tests());
         let front = match deployment.relays()?.pop() {
@@ -96,7 +96,7 @@ impl Crowd {
             config,
             scout: scout.into(),
             phones: (0..phones).map(|_| new.clone().into()).collect(),
-            app: App::new(models)?,
+            app: App::new(models, outbreak)?,
             downloads,
             dialer,
             front,

@@ -6,6 +6,7 @@ mod chart;
 mod cheat;
 mod crowd;
 mod days;
+mod outbreak;
 mod rollout;
 mod screen;
 mod stage;
@@ -124,7 +125,7 @@ async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
     let phones = args.phones.unwrap_or(6_000 * cores.clamp(2, 6) as u32);
     let crowd = screen::during("publishing", async {
         stage.publish().await?;
-        Crowd::gather(&stage, phones).await
+        Crowd::gather(&stage, phones, outbreak::hours(Day(stage.first_day.0 + args.days - 1))).await
     });
     let crowd = crowd.await?;
     done(format!(
@@ -181,6 +182,7 @@ async fn show_numbers(stage: &Stage, crowd: &Crowd, day: Day, truth: &Truth) -> 
     rollout::tell_verdict(stage, day).await?;
     say!("\n{}\n", chart::domains(&read("scam-domains").await?));
     aside("Nobody listed these domains. Each phone named one, and never a subdomain or a path.");
+    outbreak::tell_alerts(stage, day).await?;
     Ok((numbers, hour))
 }
 
@@ -256,6 +258,7 @@ fn suggest_commands(stage: &Stage) -> Result<()> {
     say!("   export TALLY_DIR={}", stage.deployment().path().display());
     for command in [
         "status",
+        "alerts",
         "release get overruled-warnings",
         "job create examples/jobs/new-model-trial.sql",
         "release get new-model-trial --wait",

@@ -16,11 +16,12 @@ use tokio::time::sleep;
 use super::{app::VERSIONS, rollout};
 use crate::files;
 
-const JOBS: [(&str, &str); 4] = [
+const JOBS: [(&str, &str); 5] = [
     ("daily-warnings", include_str!("jobs/daily-warnings.sql")),
     ("overruled-warnings", include_str!("jobs/overruled-warnings.sql")),
     ("phones-checking-in", include_str!("jobs/phones-checking-in.sql")),
     ("scam-domains", include_str!("jobs/scam-domains.sql")),
+    ("scam-waves", include_str!("jobs/scam-waves.sql")),
 ];
 
 /// Ample for two busy cores.

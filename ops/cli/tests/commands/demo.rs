@@ -37,6 +37,7 @@ fn the_demo_tells_its_story_and_ends_by_itself() {
         "warnings that people overruled",
         "Model 4 is better.",
         "domains behind the warnings",
+        "scam-waves: warned_twice is over 25% for region IN.",
         "took over",
         "more phones checked in",
         "Vatican City withheld withheld",
