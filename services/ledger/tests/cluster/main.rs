@@ -9,5 +9,6 @@ mod proposers;
 mod rig;
 mod sick_peers;
 mod slow_lines;
+mod unstored;
 mod witnesses;
 mod wrong_seed;
