@@ -5,6 +5,7 @@ import { aside, complaint, field, h, heading, menu, notice, page, redraw, select
 import { about, caller, whyNotTheirs } from "../job.js";
 import { answer } from "../results/answer.js";
 import { chart } from "../results/chart.js";
+import { byPeriod } from "../results/periods.js";
 import { hasClauses, result } from "../results/result.js";
 import { caveats, chip, describe, isRate, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
@@ -53,7 +54,8 @@ export async function results({ id, query, signal }) {
     const isTableOpen = Boolean(body.querySelector("details[open]"));
     redraw(standing, about(current.summary, current.running_cost));
     retire.hidden = !canBeRetired(current.summary) || Boolean(whyNotTheirs(who, current.summary.team));
-    redraw(body, answer(view, nameOf(view.metric, view.perInChart)), controls(view, choose, save), overTime(view, choose), inOneRelease(view, choose));
+    const name = nameOf(view.metric, view.perInChart);
+    redraw(body, answer(view, name), controls(view, choose, save), overTime(view, choose), view.periods && byPeriod(name, view), inOneRelease(view, choose));
     body.querySelector("details").open = isTableOpen;
     body.ariaBusy = false;
     drawn = view;
@@ -148,6 +150,7 @@ function controls(view, choose, save) {
       view.lengths.map((length) => [length, every(length)]),
       view.length,
     ),
+    control("Add up", "per", [["", "No"], ["week", "Each week"], ["month", "Each month"]], view.per),
     control("Model", "model", [["", "All together"], ...versions], subject),
     subject !== null &&
       control(
