@@ -103,6 +103,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Searching the writer's and sealer's own code](searching-segments.md)
 - [A node's enclave, its keys, and two builds](a-nodes-enclave.md)
 - [One register for segments, the ledger and the issuer](register.md)
+- [The issuer on the register, with a standby](the-issuer-on-the-register.md)
 - [A keeper's entries on disk](keepers-entries-on-disk.md)
 - [Two cores side by side](two-cores-side-by-side.md)
 - [Deleting Raft](deleting-raft.md), with both cores on the same traffic
@@ -146,7 +147,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Where the time goes at 30,000 check-ins a second](where-the-time-goes.md)
 - [Benchmarking the default deployment](benchmarking-the-default.md), and [the headline of version 0.1](the-headline-of-version-0-1.md)
 - [An honest benchmark](an-honest-benchmark.md)
-- [What a phone's connection costs the relay](a-phones-connection.md)
+- [What a phone's connection costs the relay](a-phones-connection.md), and [one loop for many connections](one-loop-for-many-connections.md)
 - [What is left in a check-in, and what we could take out](what-is-left-in-a-check-in.md)
 - [What a batch costs a group, and what makes it late](rounds.md)
 - [A round's handshakes and writes are done together](working-in-rounds.md). Replaced in part (its rule for refusing): see [refusing-quickly](refusing-quickly.md).
