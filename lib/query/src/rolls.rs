@@ -147,7 +147,7 @@ pub fn demands(job: &Job) -> Option<Demands> {
     }
     let asked: Question = job.question.parse().ok()?;
     let schema = asked.filter.as_ref()?.nodes().into_iter().find_map(|it| match it {
-        Expr::Between(_, None, Some(0)) => Some(0),
+        Expr::Between(_, Some(1), Some(0)) => Some(0),
         Expr::Between(_, None, Some(too_old)) => too_old.checked_add(1),
         _ => None,
     })?;
@@ -200,8 +200,11 @@ fn regions_of(job: &Job) -> Vec<Value> {
 
 /// A phone that was given no schema skips nothing for want of one, so it is counted.
 fn question(demands: Demands, rollup: bool, regions: &[Value]) -> Question {
-    // No schema has a size of 0. Phones would skip a job that tested for less, since the column has no such value.
-    let is_too_old = Expr::column(SCHEMA_SIZE).between(None, Some(demands.schema.saturating_sub(1).max(0)));
+    let is_too_old = match demands.schema {
+        // None is. Phones would skip a job that tested for a size below 0, since the column has no such value.
+        0 => Expr::column(SCHEMA_SIZE).between(Some(1), Some(0)),
+        least => Expr::column(SCHEMA_SIZE).between(None, Some(least.saturating_sub(1))),
+    };
     let filter = Expr::Case(vec![(is_too_old, Expr::Value(Value::Integer(0))), (Expr::ONE, Expr::ONE)]);
     let least_edition = (demands.edition > 2).then_some(3);
     let question = Question { least_edition, rollup, ..of_every_check_in() }.filtered(filter);
