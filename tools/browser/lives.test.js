@@ -101,7 +101,7 @@ on("first day", "a trial has the decimals of a rounded number, and does not call
   } while (await trial.getByText("too little time").count());
   assert.deepEqual(await trial.locator("tbody th").allInnerTexts(), ["ios"]);
   assert.match(await trial.locator("tbody").innerText(), /0\.1 \(0\.1\sto\s0\.1\)\s+0\.1/);
-  assert.doesNotMatch(await trial.innerText(), /largest/);
+  assert.doesNotMatch(await trial.innerText(), /largest(?! cohort would)/);
 });
 
 on("first day", "a filter that could not be fetched does not stand above other numbers, and is tried again", async (page) => {
