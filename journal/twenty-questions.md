@@ -1,0 +1,27 @@
+# Twenty questions
+
+## The problem
+[Twenty questions](../examples/questions) were written as a new user would, before any example job had been read. Sixteen were accepted, and seven gave an answer that one could act on. The aim was sixteen: in a result's ten largest cohorts, rates within 2.6 points, and counts and percentiles within 10%.
+
+## What changed in them
+Each has epsilon 0.85 in place of 1, so that all fit together. Nine have [`per = 'phone'`](rates-per-phone.md), as their plans advise. Questions 3 and 16 are in the forms that their refusals name. Nothing else was tuned.
+
+## Results
+**The aim was missed by one.** This is one trial of each on 40 million simulated phones (`make twenty-questions`). A figure is the worst of those ten cohorts, as a multiple of what is allowed. A rate is judged by its interval and its error, and any other number by its error.
+
+| Questions | Figure | Can be acted on |
+|---|---|---|
+| 7, 13, 14 and 17 | Under 0.05 | Yes |
+| 3, 2, 12, 11, 8 and 1 | 0.12 to 0.47 | Yes |
+| 16 | 0.5, in a trial by itself | Yes |
+| 9, 18, 15 and 6 | 0.61 to 0.77 | Yes |
+| 4 and 5, which count domains | 1.09 and 1.35, and in second trials 1.3 and 3.3 | No |
+| 10, 20 and 19 | 3.4, 5.8 and 7.9 | No |
+
+That is fifteen. If counts and percentiles must have intervals within 10% too, it is nine. The rates of questions 3, 14 and 16 are far under 2.6 points, so that bar says little of them.
+
+## Why the others fail
+- **10, 19 and 20** have a few thousand phones or fewer in their tenth cohort (reckoned from the schema). At this epsilon a rate within 2.6 points takes about 8,000. Longer releases or fewer groups would do.
+- **4 and 5** have small cohorts whose wide totals are too noisy to measure the ratio of true to narrow counts, even together. We reckon that ratio's error at 9%. A firmer prior would pass here, but only because a simulated fleet is just what its schema guesses, so we left it.
+
+We also thought of shrinking each narrow total toward `uploads`, which has less noise. By our reckoning it would help only question 4, and it would change the estimates of logged jobs.
