@@ -7,18 +7,20 @@
 Each has epsilon 0.85 in place of 1, so that all fit together. Nine have [`per = 'phone'`](rates-per-phone.md), as their plans advise. Questions 3 and 16 are in the forms that their refusals name. Nothing else was tuned.
 
 ## Results
-**The aim was missed by one.** This is one trial of each on 40 million simulated phones (`make twenty-questions`). A figure is the worst of those ten cohorts, as a multiple of what is allowed. A rate is judged by its interval and its error, and any other number by its error.
+**The aim was missed by one, in both of two runs.** A run is one trial of each on 40 million simulated phones (`make twenty-questions`). A figure is the worst of those ten cohorts, as a multiple of what is allowed. A rate is judged by its interval and its error, and any other number by its error.
 
-| Questions | Figure | Can be acted on |
-|---|---|---|
-| 7, 13, 14 and 17 | Under 0.05 | Yes |
-| 3, 2, 12, 11, 8 and 1 | 0.12 to 0.47 | Yes |
-| 16 | 0.5, in a trial by itself | Yes |
-| 9, 18, 15 and 6 | 0.61 to 0.77 | Yes |
-| 4 and 5, which count domains | 1.09 and 1.35, and in second trials 1.3 and 3.3 | No |
-| 10, 20 and 19 | 3.4, 5.8 and 7.9 | No |
+| Questions | First run | Second | Can be acted on |
+|---|---|---|---|
+| 2, 3, 7, 8, 11, 12, 13, 14 and 17 | Under 0.4 | Under 0.4 | Yes |
+| 1, 6, 15 and 18 | 0.47 to 0.77 | 0.51 to 0.87 | Yes |
+| 16 | 0.5, in a trial by itself | 0.64 | Yes |
+| 9 | 0.61 | 1.23 | Sometimes |
+| 5 | 1.35 | 0.83 | Sometimes. A third trial gave 3.3 |
+| 4 | 1.09 | 1.48 | No |
+| 10, 19 and 20 | 3.4 to 7.9 | 3.1 to 6.2 | No |
 
-That is fifteen. If counts and percentiles must have intervals within 10% too, it is nine. The rates of questions 3, 14 and 16 are far under 2.6 points, so that bar says little of them.
+If counts and percentiles must have intervals within 10% too, the runs have nine and ten. The rates of questions 3, 14 and 16 are far under 2.6 points, so that bar says little of them.
+The first run took question 16's rate for an average, which is why it was tried again.
 
 ## Why the others fail
 - **10, 19 and 20** have a few thousand phones or fewer in their tenth cohort (reckoned from the schema). At this epsilon a rate within 2.6 points takes about 8,000. Longer releases or fewer groups would do.
