@@ -35,7 +35,7 @@ impl<S: Storage> Phone<S> {
         let moment = Moment { slot: now, now, takes_rows: true, is_hurried: false, backlog: None };
         let tables = Tables::of(&state, moment, &config);
         let (record, _) = config.in_fixed_time(agenda.time, |cutoff| {
-            count::record(&verified, &agenda, &tables, &mut Sequences::default(), cutoff)
+            count::record(&verified, &agenda, &tables, &mut Sequences::default(), None, cutoff)
         });
         Ok(Cohort::all_in(&record, job, &verified))
     }
