@@ -38,6 +38,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Packages](packages.md)
 
 ## Tokens
+- [Whether a token should last 32 days](how-long-a-token-lasts.md)
 - [A token for a new handset](a-token-for-a-new-handset.md)
 - [A token for a run of days](tokens-for-a-run-of-days.md). Replaced in part (the wait after a reinstall): see [the-recovery-secret](the-recovery-secret.md).
 - [The recovery secret](the-recovery-secret.md)
@@ -86,6 +87,8 @@ Where a later decision replaced part of a page, this index says so.
 - [The ledger reads blobs from its checkpoint](blobs-on-disk.md). Its mechanism is replaced: see [the-ledger-without-raft](the-ledger-without-raft.md).
 
 ## Replication, recovery and loss
+- [The tail across regions](the-tail-across-regions.md)
+- [Two questions for many machines](on-many-machines.md)
 - [Stores vouch for a seal](stores-vouch-for-a-seal.md)
 - [Regions, and the round trips of a receipt](regions.md)
 - [Refusing what needs the bridge](refusing-what-needs-the-bridge.md)
@@ -120,6 +123,20 @@ Where a later decision replaced part of a page, this index says so.
 - [One rollback costs slots once](one-rollback-costs-slots-once.md)
 
 ## Jobs and their answers
+- [Weeks, warehouses and bands](weeks-and-warehouses.md)
+- [Twenty questions](twenty-questions.md)
+- [Leading with the answer](the-consoles-answer.md)
+- [Teams, quotas, amendments and small fleets](teams.md)
+- [Distinct phones, days and steps](steps.md)
+- [Room for 200 jobs](room-for-200-jobs.md)
+- [Rollouts, and a verdict that may be read daily](rollouts.md)
+- [Rates per phone, and sums in units](rates-per-phone.md)
+- [Percentiles in classes](percentiles-in-classes.md)
+- [Pausing jobs for an incident](pauses.md)
+- [Outbreak alerts](outbreak-alerts.md)
+- [A first answer within three hours](lead-ins.md)
+- [Domains beside a dimension](domains-beside-a-dimension.md)
+- [A floor under estimates, and two more wrong numbers](a-floor-under-estimates.md)
 - [The share of a region](the-share-of-a-region.md)
 - [The fleet's size as a setting](the-fleets-size.md)
 - [A cohort for other values](a-cohort-for-other-values.md)
@@ -144,6 +161,13 @@ Where a later decision replaced part of a page, this index says so.
 - [The console](console.md)
 
 ## The cost of a check-in
+- [The bars, as they stood when Raft was deleted](the-bars-on-raft.md)
+- [Ten thousand a second on four cores](ten-thousand-a-second.md)
+- [RSA in vector lanes](rsa-in-lanes.md)
+- [ML-KEM for a round's handshakes at once](ml-kem-in-lanes.md)
+- [Where the fixed costs go](fixed-costs.md)
+- [Counting beside check-ins](counting-beside-check-ins.md)
+- [Cost follows the live jobs](cost-follows-the-live-jobs.md)
 - [Where the time goes at 30,000 check-ins a second](where-the-time-goes.md)
 - [Benchmarking the default deployment](benchmarking-the-default.md), and [the headline of version 0.1](the-headline-of-version-0-1.md)
 - [An honest benchmark](an-honest-benchmark.md)

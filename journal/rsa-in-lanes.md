@@ -38,7 +38,8 @@ A signature fills two lanes, one for each prime. So the issuer gathers the reque
 - **Results.** Wycheproof's vectors pass for the check and for the private operation, on each kind of vector. So do comparisons with `num-bigint`, on numbers with long carries, and with AWS-LC, on every change of one bit of a token.
   The fuzz targets `rsa-powers` and `rsa-signing` make the same comparisons, and found no difference in 36,000 inputs.
 - **Faults.** Each signature is raised again before it leaves. One that fails is made by AWS-LC.
-- **Blinding.** Each number is multiplied by a secret one, which is squared for the next, as AWS-LC's is.
+- **Blinding.** Each number is multiplied by a secret one, which is squared for the next, and drawn afresh after 1,024. The first version never drew it again, and a second reading found that; AWS-LC does so after 32. A number is reduced modulo each prime before it is blinded.
+  That reading found no fault in the arithmetic. It judged the evidence of constant time weak for IFMA, and noted that the fuzzer gives IFMA's upper lanes only repeats.
 - **Taint.** With the primes, the exponents and the blinding marked as secret, Valgrind finds no branch or address that depends on them in the AVX2 code. `make oblivious` repeats that. Valgrind cannot run IFMA.
 - **Timing.** The example times 20,000 calls each with fixed and random numbers, and with exponents of all zeros or all ones. In two runs on a busy machine the largest |t| was 2.9 for AVX2 and 4.0 for IFMA, where 4.5 would show a leak.
   That is a weak test: a planted 5 µs, about 1% of a call, gave 13.4 and 5.7, and a planted 1 µs did not show.

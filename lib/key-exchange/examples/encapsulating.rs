@@ -29,7 +29,8 @@ fn main() {
         let mut messages: [[u8; 32]; 21] = random();
         classify(messages.as_flattened_mut());
         let made = Lanes::supported().flat_map(|lanes| encapsulate(lanes, &messages));
-        return println!("{} encapsulations, and {} reports", made.flatten().count(), checker::reports());
+        assert_eq!(made.flatten().count(), 21, "this check needs AVX2");
+        return println!("21 encapsulations, and {} reports", checker::reports());
     }
 
     println!(

@@ -11,17 +11,26 @@ use crate::{Half, Number, Parts, Sign};
 
 /// About twice what the code uses when it is optimised.
 const STACK_BYTES: usize = 192 << 10;
+/// The blinding is then drawn afresh, so that one value which leaks does not give all later ones. That takes as long as two calls.
+const USES_OF_A_BLINDING: usize = 1024;
 
 /// A prime has `H` limbs, and the modulus `N`.
 struct Private<V, const H: usize, const N: usize> {
     key: Key<V, H, N>,
+    blinding: Mutex<Blinding<V, H>>,
+}
+
+struct Blinding<V, const H: usize> {
     /// A number to multiply by, and what undoes that once both are signed. Each use squares them.
-    blinding_r: Mutex<[[V; H]; 2]>,
+    pair_r: [[V; H]; 2],
+    uses: usize,
 }
 
 struct Key<V, const H: usize, const N: usize> {
     primes: Moduli<V, H>,
     exponents: [Half; 2],
+    /// Each prime less two. By Fermat, that power is the inverse.
+    inverting: [Half; 2],
     /// Multiplying the upper half of a number by this gives it its weight of 2^1024, in Montgomery's form.
     upper_weight: [V; H],
     modulus: Moduli<V, N>,
@@ -35,6 +44,15 @@ pub(crate) fn new<V: Vector, const H: usize, const N: usize>(parts: &Parts<'_>) 
     Some(private?)
 }
 
+impl<V: Vector, const H: usize, const N: usize> Key<V, H, N> {
+    fn blinding(&self, random: &Half) -> Blinding<V, H> {
+        let Self { primes, exponents, inverting, .. } = self;
+        let blind_r = primes.times(&Moduli::load(&[random]), &primes.r_squared);
+        let unblind_r = power(primes, &power(primes, &blind_r, exponents), inverting);
+        Blinding { pair_r: [blind_r, unblind_r], uses: 0 }
+    }
+}
+
 impl<V: Vector, const H: usize, const N: usize> Private<V, H, N> {
     /// It is never inlined, so that its caller can wipe its stack.
     #[inline(never)]
@@ -45,18 +63,22 @@ impl<V: Vector, const H: usize, const N: usize> Private<V, H, N> {
         let two_to_the_1024: [u8; 129] = from_fn(|at| u8::from(at == 0));
         let upper_weight = to_r(&to_r(&Moduli::load(&[&two_to_the_1024])));
 
-        // By Fermat, x^(p - 1) is one modulo p, and x^(p - 2) is the inverse of x.
+        // By Fermat, x^(p - 1) is one modulo p.
         let others_r = modulus.times(&Moduli::load(&[q, p]), &modulus.r_squared);
         let basis_r = power(&modulus, &others_r, &[minus(p, 1), minus(q, 1)]);
-        let blind_r = to_r(&Moduli::load(&[parts.random]));
-        let unblind_r = power(&primes, &power(&primes, &blind_r, &exponents), &[minus(p, 2), minus(q, 2)]);
-        let key = Key { primes, exponents, upper_weight, modulus, basis_r };
-        Some(Box::new(Self { key, blinding_r: Mutex::new([blind_r, unblind_r]) }))
+        let key =
+            Key { primes, exponents, inverting: [minus(p, 2), minus(q, 2)], upper_weight, modulus, basis_r };
+        Some(Box::new(Self { blinding: key.blinding(parts.random).into(), key }))
     }
 
     /// A pair for each number, of which none is ever used again.
     fn next_blinding(&self) -> [[V; H]; 2] {
-        let mut state = self.blinding_r.lock().expect("no holder panics");
+        let mut blinding = self.blinding.lock().expect("no holder panics");
+        if blinding.uses >= USES_OF_A_BLINDING {
+            *blinding = self.key.blinding(&rand::random());
+        }
+        blinding.uses += self.at_once();
+        let state = &mut blinding.pair_r;
         let mut next = *state;
         for number in 0..self.at_once() {
             *state = state.each_ref().map(|x| self.key.primes.square(x));
@@ -70,7 +92,7 @@ impl<V: Vector, const H: usize, const N: usize> Private<V, H, N> {
 
     #[inline(never)]
     fn sign_on_the_stack(&self, numbers: &[&Number], signatures: &mut Vec<Number>) {
-        let Key { primes, exponents, upper_weight, modulus, basis_r } = &self.key;
+        let Key { primes, exponents, upper_weight, modulus, basis_r, .. } = &self.key;
         let half = |which: usize| {
             let halves: [&Half; 8] = from_fn(|lane| &numbers[lane / 2 % numbers.len()].as_chunks().0[which]);
             Moduli::<V, H>::load(&halves)
@@ -103,7 +125,7 @@ impl<V: Vector, const H: usize, const N: usize> Sign for Private<V, H, N> {
 
 impl<V, const H: usize, const N: usize> Drop for Private<V, H, N> {
     fn drop(&mut self) {
-        let blinding = self.blinding_r.get_mut().unwrap_or_else(|poisoned| poisoned.into_inner());
+        let blinding = self.blinding.get_mut().unwrap_or_else(|poisoned| poisoned.into_inner());
         // SAFETY: both hold only integers and vectors of them, and are not used again.
         unsafe {
             zeroize_flat_type(&raw mut self.key);

@@ -22,7 +22,7 @@ pub struct Parts<'a> {
     pub primes: [&'a Half; 2],
     /// The inverse of 65,537, modulo each prime less one.
     pub exponents: [&'a Half; 2],
-    /// Fresh and secret random bytes, from which the blinding follows.
+    /// Fresh and secret random bytes, from which the first blinding follows.
     pub random: &'a Half,
 }
 

@@ -65,3 +65,11 @@ fn a_signature_that_is_right_for_only_one_prime_never_leaves() {
         assert_eq!(signer.sign_all(&[&[7; 256]; 3]), [None; 3]);
     }
 }
+
+#[test]
+fn signatures_stay_the_same_when_the_blinding_is_drawn_afresh() {
+    for signer in signers(&groups()[0].key, |_| {}) {
+        let all = signer.sign_all(&[&[7; 256]; 1100]);
+        assert!(all[0].is_some() && all.iter().all(|it| *it == all[0]));
+    }
+}

@@ -71,7 +71,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_long_queue_of_handshakes_swamps_a_thread_however_quick_its_turns() {
-        for (callers, swamps) in [(CROWD, false), (1000, true)] {
+        for (callers, swamps) in [(CROWD, false), (513, true), (1000, true)] {
             let mut queue = queue_of(callers);
             lag::tests::look_afresh();
             assert_eq!(queue.is_swamped(callers), swamps);

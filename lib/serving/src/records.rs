@@ -29,7 +29,7 @@ const KEY_UPDATE: [u8; 4] = [24, 0, 0, 1];
 pub(crate) struct Records {
     incoming: Direction,
     outgoing: Direction,
-    schedule: Box<KernelConnection<ServerConnectionData>>,
+    schedule: KernelConnection<ServerConnectionData>,
     /// The start of a KeyUpdate, which may span records.
     message: Vec<u8>,
     owes_update: bool,
@@ -66,7 +66,7 @@ impl Records {
         Some(Self {
             incoming: Direction::of(secrets.rx)?,
             outgoing: Direction::of(secrets.tx)?,
-            schedule: schedule.into(),
+            schedule,
             message: Vec::new(),
             owes_update: false,
             without_text: 0,

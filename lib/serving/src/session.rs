@@ -38,7 +38,8 @@ enum State {
     #[default]
     New,
     Handshaking(Box<Handshake>),
-    Open(Records),
+    /// Boxed, so that moving a connection leaves no copy of its keys behind.
+    Open(Box<Records>),
     Failed,
 }
 
@@ -126,14 +127,17 @@ impl Session {
                 State::Handshaking(handshake) => {
                     // A record at a time, so that none after the handshake's last reaches rustls.
                     let Some(end) = end_of_next(rest, handshake.shown) else { return Some(used) };
-                    used += handshake.show(&mut rest[..end], out)?;
+                    // A header alone is no record of a handshake, even if rustls would wait for more.
+                    let has_body = end > handshake.shown + HEADER_BYTES;
+                    used += handshake.show(&mut rest[..end], out).filter(|_| has_body)?;
                     if !handshake.tls.is_handshaking() {
                         self.speaks_http2 = handshake.tls.alpn_protocol() == Some(b"h2");
                         let State::Handshaking(handshake) = replace(&mut self.state, State::Failed) else {
                             unreachable!("it was just matched")
                         };
-                        self.state =
-                            State::Open(Records::after(handshake.tls).filter(|_| handshake.shown == 0)?);
+                        self.state = State::Open(
+                            Records::after(handshake.tls).filter(|_| handshake.shown == 0)?.into(),
+                        );
                     }
                 }
                 State::Open(_) if self.has_ended => return Some(bytes.len()),
