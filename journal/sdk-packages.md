@@ -28,6 +28,11 @@ On Linux the first check-in aborted inside Foundation, when a session was freed.
 **A day's cost.** One call of the daily work, with 28 jobs on offer and one warning, took 2.18 s of processor time and wrote 4.1 MB in each of three runs from Python, by `process_time` and `/proc/self/io`.
 Release 0.1 had taken 2.4 s and 7.2 MB with 20 jobs, of which 0.64 s and 3.2 MB went on a fetch that made no request. The two were not run in turn. The timetable had already ended that fetch, and nothing here made a day cheaper: nearly all of it is the fixed times.
 
+Later the SDK of `259f7c71` was run in turn with ours, three times each, against one deployment with those jobs. It took 2.19, 2.19 and 2.20 s, and ours 1.47 s each time. Both wrote 4.1 MB, and the runs lasted 5.7 s and 4.2 to 4.4 s.
+All of that gain is from [pricing a job by its effort](room-for-200-jobs.md): just before, ours had taken 2.19 s too.
+
+**The whole of both targets** ran for the first time on a shared machine, and nothing failed. `make dist` took 106 minutes of processor time with the libraries for phones already built, and `make phone-tests` took 69.
+
 **A job's cells in a unit test** need no server. One within the test's process would have put a ledger, an emulated chip and the SQL compiler into a second library for each system.
 Instead `tally sdk job` compiles the job, and `testCounts` puts it in an offer that has no key, and runs the upload's own agenda and counting on that.
 The first version, in `6e780f4e`, repeated the agenda's checks, and would have missed the clamping that came later. It does not exercise an app's own `Https`, the meter, or the order of jobs in an offer.

@@ -31,4 +31,5 @@ We had expected more of `"z"` than 85 KB. The large items were tables: AWS-LC's 
   about 16 times slower than this machine. Under the heaviest offer, 100 of 100 warned phones still finished counting in time.
 - A report of a crash inside AWS-LC may lack the frames that called it. No panic passes through that code, since it calls no Rust.
 
-**Left to try.** Blind RSA costs about 65 KB of big integers that AWS-LC also has. No build for ARM has been measured.
+**Against Glean's 2.17 MB** we found nothing cheap. At 2,677,656 bytes, our own crates had about 650 KB of symbols, `core` and `alloc` 440, tables for unwinding 380, the suffix list 110, TOML 100, and the standard library's printing of backtraces about 90.
+Unwinding is what makes a panic an exception, and the backtraces go only with a standard library of our own. Steps, mean counters and rollouts then took it to 2,769,112. `259f7c71` had 2,973,712.

@@ -9,5 +9,6 @@ browse("a job that counts phones or their steps says so, beside its numbers", as
   await see(page, "(1) warnings where action is trusted, then (2) links scanned");
   await page.goto(`${origin}/#/results/actives`);
   await see(page, "Counts phones with links scanned, once in each release, every 2 days.");
+  await see(page, "A phone takes each step once in a release");
   await inspect(page, "distinct-phones");
 });

@@ -123,10 +123,20 @@ function sequence(steps) {
   return `the steps that each phone takes in a release: ${numbered.join(", then ")}`;
 }
 
+/**
+ * Whether it counts phones or their steps.
+ * @param {{question: string}} job
+ * @returns {boolean}
+ */
+export function hasSteps(job) {
+  const { steps } = parsed(job.question);
+  return Array.isArray(steps) && steps.length > 0;
+}
+
 /** What the job asks of phones. */
 export function question(job) {
   const { from, where, steps } = parsed(job.question);
-  const rows = Array.isArray(steps) && steps.length > 0 ? sequence(steps) : table(from);
+  const rows = hasSteps(job) ? sequence(steps) : table(from);
   const column = ({ column, domain }) => spaced(column) + (domain === "opaque" ? " (any registrable domain)" : "");
   const { dimensions } = asShown(job);
   const by = dimensions.length > 0 ? `, by ${list(dimensions.map(column))}` : "";

@@ -263,6 +263,11 @@ fn own_bounds(job: &Job) -> Option<String> {
     if !notes.pairs.is_empty() || question.as_ref().is_some_and(Question::has_means) {
         return None;
     }
+    if question.as_ref().is_some_and(Question::has_steps) {
+        let words = "A phone takes each step once in a release, or again if the app is reinstalled. \
+                     A sequence that spans two releases is not seen.";
+        return Some(words.into());
+    }
     let is_drawn = question.as_ref().is_some_and(|it| it.sample.is_some());
     let cohorts = job.max_cohorts as usize / question.as_ref().map_or(1, |question| question.levels(job));
     let counts = job.counters.iter().filter(|counter| !notes.parts.contains(&counter.name));

@@ -11,7 +11,7 @@ import { caveats, chip, describe, isRate, markChip, marksOf } from "../results/s
 import { breakdown, byRelease } from "../results/tables.js";
 import { difference, isSampled, size, total } from "../results/totals.js";
 import { isProvisional, load } from "../results/view.js";
-import { PER_PHONE, count, every, hasMeans, measureName, number, parsed, perThousand, percent, question, spaced, span, terms, time, wait } from "../words.js";
+import { PER_PHONE, count, every, hasMeans, hasSteps, measureName, number, parsed, perThousand, percent, question, spaced, span, terms, time, wait } from "../words.js";
 
 /** The owner of the jobs that a front logs for itself. */
 const OWN_JOBS = "tally";
@@ -233,7 +233,7 @@ const isPaired = (job) => parsed(job.notes).pairs?.length > 0 || hasMeans(job);
 const band = (job) =>
   isPaired(job)
     ? "A band holds the true value 95 times in 100."
-    : "A band holds the value that phones sent 95 times in 100. That leaves out what the job’s bounds cut off, and what phones held back.";
+    : `A band holds the value that phones sent 95 times in 100.${hasSteps(job) ? "" : " That leaves out what the job’s bounds cut off, and what phones held back."}`;
 
 /**
  * What a release is from.
@@ -302,8 +302,8 @@ function heldBack(job, { share, margin, measured_in: measured, is_large: isLarge
     ? `Phones held back about ${(100 * share).toFixed(1)}% ± ${(100 * margin).toFixed(1)} of their answers in ${span(measured)}. That includes any that are missing because the app was newly installed, or because their cohorts were withheld.`
     : `The plan expects phones to hold back ${percent(share)} of their answers. That is not measured here, and in a wave it can be far more.`;
   if (isLarge) return complaint(`These counts are too low, probably because phones have run out of privacy budget. ${estimate}`);
-  // A job on check-ins is never held back. Any other can be in a wave, even if the plan expects none of that.
-  return (share > 0 || parsed(job.question).from !== "check_ins") && aside(estimate);
+  // A job on check-ins or with steps is never held back. Any other can be in a wave, even if the plan expects none of that.
+  return (share > 0 || (parsed(job.question).from !== "check_ins" && !hasSteps(job))) && aside(estimate);
 }
 
 function cohorts({ job, release, metric, series, filter, by }) {
@@ -362,6 +362,7 @@ function howRowsMakeTheWhole(job, { measure }) {
 
 /** Which truth the intervals are about. */
 function whatIsCounted(job, metric) {
+  if (hasSteps(job)) return "A phone takes each step once in a release, or again if the app is reinstalled. A sequence that spans two releases is not seen.";
   const choice = isSampled(job)
     ? "A phone draws its cohort at random, and weights its counts."
     : "A phone keeps the cohorts in which most rows add to any of the job’s numbers.";

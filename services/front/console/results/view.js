@@ -2,7 +2,7 @@
 
 import { get } from "../api.js";
 import { jobOf } from "../job.js";
-import { HOUR } from "../words.js";
+import { HOUR, hasSteps } from "../words.js";
 import { asDay, dateColumn, isByDay, undated, withoutDate } from "./days.js";
 import { pathOfPeriods } from "./periods.js";
 import { withEveryRow } from "./result.js";
@@ -50,10 +50,10 @@ export async function load(series, current, query, fetched) {
   const inTable = [wanted, ...(chosen.by && wanted[chosen.by.at] === null ? [wanted.with(chosen.by.at, "")] : [])];
   await Promise.all(inTable.map((cohorts) => fetchSum(chosen.release, cohorts, versions)));
   const totals = (line, metric) => releases.map((release) => total(job, release, metric, line.wanted));
-  // Over time a count follows the uploads, so its rate is charted unless the count itself is asked for.
+  // Over time a count follows the uploads, so its rate is charted unless the count itself is asked for. One of phones does not.
   const [opening] = chosen.metrics;
   const hasPoints = (metric) => chosen.series.some((line) => totals(line, metric).some(({ state }) => state === "released"));
-  const openingRate = chosen.metrics.find((it) => it.rate !== undefined && it.column === opening.column && hasPoints(it));
+  const openingRate = !hasSteps(job) && chosen.metrics.find((it) => it.rate !== undefined && it.column === opening.column && hasPoints(it));
   const rate = !query.get("count") && openingRate;
   for (const line of chosen.series) [line.totals, line.rates] = [totals(line, chosen.metric), rate && totals(line, rate)];
   // The numbers are worth showing even if this fails, but a front must not hide a warning by making it fail.
