@@ -89,3 +89,7 @@ With two keepers down, the old issuer signed on the word of all the ledger's rep
 **A fault that the test under faults found,** on its second run. The first snapshot named the first three keepers to answer, and the next came two seconds later. A region that was lost in between left the standby two keepers to count. The holder now waits briefly for all four, names a late one at once, and turns to its peers if one that it counts stays silent.
 
 **A fault that a ported test found.** The issuer read one of its chunks for damage whenever its manifest had stood still for five seconds. A busy one never did.
+
+## A second reading of the tests
+It found the ports as strict as before, but for these. Two guarantees are weaker by design: no new account is signed for while two keepers are down, and the loss of an issuer's disk together with most keepers' can give a second token, which the ledger's copy once prevented.
+Nothing looks for rot in a keeper's `registers`. No test strikes a standby before it counts four keepers. The planted bugs of an unsynced folder and of a request that outlives its term have no successors.

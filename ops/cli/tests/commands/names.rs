@@ -123,7 +123,7 @@ async fn a_name_has_one_job_at_a_time_and_retiring_it_retires_them_all() {
         "{releases:?}"
     );
     let first = stage.api.job(releases[0]["job"].as_str().unwrap()).await.unwrap().job;
-    assert_eq!(question::Notes::of(&first).leads_into.map(|it| it.to_string()), Some(newest));
+    assert_eq!(question::Notes::of(&first).leads_into.map(|it| it.job.to_string()), Some(newest));
 }
 
 #[tokio::test(flavor = "multi_thread")]
