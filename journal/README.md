@@ -70,6 +70,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Attestation: the chip, quotes and attested TLS](attestation.md). Replaced in part (the format of quotes): see [sev-snp-evidence](sev-snp-evidence.md).
 - [SEV-SNP evidence, and endorsed chips](sev-snp-evidence.md)
 - [Endorsements](endorsements.md)
+- [Why some limits cannot be removed](limits-that-no-design-removes.md)
 - [Attested answers](attested-answers.md)
 - [Reproducible builds](reproducible-builds.md)
 - [What the auditor calls a failure](auditor.md)

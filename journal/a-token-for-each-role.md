@@ -39,3 +39,16 @@ These were weighed on paper.
 At first tokens could not be changed without making every configuration again. A server now keeps a set of hashes, so it can accept two
 generations at once, and `tally role-tokens` changes them in three rolling restarts. Two restarts would do if a caller fell back to its old
 token after a 401, but that puts a retry into every client, the measured one included, to save one step of a rare procedure.
+
+## What each token allowed once nodes were the only core
+
+| Token | Kept in | At the ledger | At an aggregator |
+|---|---|---|---|
+| Front | `front.toml` | Read the log, the configuration, blobs and status. Store blobs. Log builds, endorsements, models and jobs. Retire jobs. After an upgrade from 0.1, bring its own settings and the first schema, once | Deliver uploads, and say that phones can reach it. Read status, and which releases are unpublished |
+| Issuer | `issuer.toml` | Read the log and the configuration. Publish the issuer's keys, and say which seed and which `accounts` are its newest. Write its register at the keepers, with a key that no rotation changes. Ask another issuer for its lines | |
+| Aggregator | `node.json` | Read the log, the configuration and published builds. Log closes, releases, segments' records and nonces. Store releases | |
+| Ledger | `ledger.toml` | | Ask for keys and chips. Read its copy of the log |
+| Monitor | `metrics.token` | Read metrics, as at fronts and the issuer | Read metrics |
+| Operator | `admin/` alone | Anything | Anything |
+
+Only aggregators' hosts can sign a watermark.

@@ -25,3 +25,14 @@ offered jobs would be tighter, but one more entry can offer any of them.
 **The foreign witness.** The ledger publishes at the first three cosignatures, so a fourth witness could be broken and the
 test still pass. The test keeps `add-checkpoint` from reaching one of ours, which makes the foreign one necessary. Its first
 run timed out: it waited for every node to be ready, which the muted witness never is.
+
+## Why the audit asks the witnesses
+
+The operator chooses which checkpoint you are shown, and could hide up to 36 hours of the log. With the deployment's
+`witnesses.toml` beside the policy, or given as `--witnesses`, the audit first asks each witness what it last cosigned. Their answers are signed, so the file's
+addresses need not be trusted. The report says how many answered. The audit passes only if three of the four answer and are not ahead of what you are shown. If three are ahead it fails,
+and otherwise there is no verdict.
+A [stock witness](../docs/witnesses.md#stock-witnesses) signs no such answer, so it counts once it has cosigned the checkpoint that you are shown at a time after the audit began. That takes a second or two, and
+up to ten if its clock is behind yours. Its word that it is ahead is unsigned, and gives no verdict. If your own clock is slow, that much of the log can be hidden from you.
+
+The list of readers has every build that any logged key names, even if no offer seems to use that key. Every change of the gateway key gets a note.

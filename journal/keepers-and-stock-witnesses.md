@@ -101,3 +101,7 @@ behind stock witnesses is the time to the next turn, so it depends on when the l
 witness but `litewitness`.
 
 Three planted bugs show that the tests can fail: no pause, a witness's size ignored, and an old cosignature accepted.
+
+## Learning a stock witness's size
+
+A stock witness tells only how many entries it has cosigned. A new leader first resends an old checkpoint to learn each one's size, which takes about two seconds.

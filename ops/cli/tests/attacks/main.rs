@@ -1,6 +1,6 @@
 //! The operator attacks a real cluster, with only what he has: disks, the network, clocks, chips and the log's key.
 //!
-//! `docs/threat-model.md` lists the attacks. Each test also shows that its attempt was really made, mostly by
+//! The `README.md` here lists the attacks. Each test also shows that its attempt was really made, mostly by
 //! doing the honest thing in the same way and seeing that work.
 
 mod amplification;
