@@ -46,3 +46,8 @@ Debian 12 has 18.
 ## Not done
 Rates, which need two jobs joined. Other fronts' health, and witnesses' beyond their signatures: a front knows no
 address for either. Browsers other than Chromium have not been tried.
+
+## Differences and trials
+
+- If either model lacks a cohort, the difference of a quotient is the mean over the cohorts that both have, each weighed by its smaller side's uploads. Counts then have none.
+- A front runs one trial at a time, on one thread of low priority, for at most 20 seconds.

@@ -65,3 +65,10 @@ A cohort needs about 1,200 check-ins to be released, so privacy hides which sche
 
 ## Results
 `unmarked_intervals_and_lower_bounds_hold_on_any_fleet` now goes through this rule, with newer apps in its fleets. Of its 28 kinds of claim, the worst holds 96.3% of the time, 5.7 standard errors over the bar.
+
+## Which jobs measure, and what they assume
+
+- A front logs the measuring jobs with the first job that needs them, and jobs share them.
+- At most ten `respondents` jobs measure phone-days, and a job that finds no room for one has rates only for whole days, and must allow in each region for all of the fleet's absent. One that no job needs is retired when another is logged.
+- During a rollout a rate's lower end divides by the old apps' phone-days too, since an app answers for up to two days before it reports its new schema. Among a few thousand absent phones, each check-in is taken to cover at most half more or less time than the others'.
+- A phone-day is a day on which the app had Tally open, or on which the phone was on and was not restarted before the app's next launch. An upload reports at most eight, and later ones the rest.

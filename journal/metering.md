@@ -66,3 +66,9 @@ Their algorithm drops a person for good, and ours drops single sections. The fil
 A second search again found only the abstract. So we proved what we use, in [privacy-proof.md](../docs/privacy-proof.md). Writing it out showed one gap in the
 earlier argument. Treating the gate as an event of probability δ gives a δ that is e^ε times too large in one of the two directions. The claim stands, because
 the lifted cohorts' noise is independent of the rest, and the proof now uses that. Someone should still read the paper itself against that page.
+
+## When the share held back is measured
+
+- The table and the console estimate the share that was held back, and every format warns above 5%. It is the plan's forecast, unless a job such as `warning-rate` counts the warned phones beside yours. Yours then needs a `COUNT(*)`, `max_groups_contributed = 1`, no `WHERE` or `ROLLUP`, and nine in ten of those phones in its first day's cohorts.
+- A phone also stops at epsilon 4 for all jobs together in any 28 days, and then holds back from all. Releases have the caveat `shared_limit` when that is possible: beside jobs with less noise, in the last days of a release of a week or more, and once jobs that reserve over seven eighths of the limit have run for four weeks.
+- A phone that was installed after the job began skips it. With 0.1% of the fleet new each day, that is 2.8% on day 28.

@@ -40,3 +40,7 @@ what the line names and nothing else, and the line says "of unknown size". A tri
 A job that selected only a rate was told that "the bounds on each phone cut 24.0%", and how to cut less, though its intervals held the truth. With no count selected, the trial
 reported on `uploads`. A phone draws one of its cohorts, and weights every count to make up for that but `uploads`. It now reports on the counts behind the job's first number. The same
 trial printed "none" for the true value of an estimate for each hour, because it looked that up under the name with `_per_1000`. It now goes by the formula.
+
+## Ranking caveats that have no size
+
+Where nothing measures a caveat, numbers that may be wrong rank above any size, and lower bounds as 10%. `shared_limit`, `older_apps` and `may_be_outgrown` rank as nothing, and the rest as 1%.

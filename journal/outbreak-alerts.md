@@ -61,3 +61,8 @@ No rate of false alerts has been measured for limits, for daily releases, or for
 **Cost.** A report is dearer than a raw total, and three weeks have 504. A front keeps each release's readings, and makes those of the last two days again each hour, while their marks can still change.
 
 **Phones that cannot answer.** Earlier SDKs lack `warnings_recent`, and the schema's size does not show that. The compiler gives such a question the third edition, so it gets that edition's roll.
+
+## The manual's table
+
+- Forty runs of 28 days and 240 regions had one false alert in all, and none from an outage of six hours or an app's update.
+- What a phone counts, the noise and the estimates are the product's, and the number of phones of each kind is drawn: `RUNS=40 cargo nextest run --workspace --lib --no-capture alerts::tests`.

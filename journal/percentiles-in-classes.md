@@ -33,3 +33,8 @@ In a small cohort the classes of the tail are withheld. The estimate takes them 
 - **Equal buckets stay where they are within 10% anyway,** as for a score of 50 to 99. Phones in the field answer those.
 - **The last bucket of a class has no counter,** since `uploads` is its total. The count of all rows takes that place, as a phone names no cohort to which it adds nothing.
 - **A class is tested with `between`s,** which take 4 KB for this column. A new kind of expression would be shorter, and one more for each phone and judge to learn.
+
+## What the interval is made of
+
+- A percentile's interval is made of whole buckets. Each is at most 9% of its distance from the column's least value.
+- Each run of up to 16 buckets is withheld like a cohort. Intervals allow for that.

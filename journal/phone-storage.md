@@ -52,3 +52,8 @@ offers could have filled the disk with lists. Found by rereading; both are bound
 
 **Limits.** Whoever can write the phone's storage, or restore it from a backup, can reset its day and its checkpoint. The
 files' checksums catch only accidents. A damaged `state` or `checkpoint` stops the phone rather than let it guess.
+
+## What recording writes, and what passes for a restore
+
+- Recording writes 8 KiB in place, which needs no free space, and replaces a file of 780 KiB after about 120 KiB of rows.
+- These are taken for a restore: deleting a stamp; remounting a file system without lasting inode numbers, such as FAT; and, on one that neither tells a time of creation nor reserves space, a new owner or label, or a new mode if it has no symbolic links.

@@ -46,3 +46,7 @@ The unit is the least that keeps the cap within 1,024, so rounding adds under 1%
 ## Who answered
 Phones of earlier releases answer `coverage` and the count by schema, and skip these jobs. So a question now has an *edition*, which is one more thing that a [roll](rolls.md) can demand. Everything new in this release shares edition 3, and so one roll for each period.
 Its question has a unit of 1, which changes nothing but who can read it. As with domains, a region's absent are then not taken from the count by schema.
+
+## Widths for a canary
+
+- A canary on 5% of 40 million phones has ±6.0 points by rows, ±0.84 with bounds of its own, and ±0.46 per phone (`make one NAME=narrower IN=per_phone`).

@@ -97,3 +97,11 @@ or a name or value that was changed or missing.
 
 Of 1,500 Parquet files with one byte changed, one made the library panic. A release build aborts on a panic, so it cannot be caught, and a hook gives the error. The same 1,500 then gave 660 errors and 840 answers.
 Those answers were not compared with the clean file's: these files have no checksums, so a changed value is just another value.
+
+## What is guessed, and what is refused
+
+- `hours_ago` follows from `time`, and `was_blocked` and `was_reported` from `action`. A domain's cell may hold a whole link. For steps, the rows of one hour are taken in the file's order.
+- Titles, empty rows and repeated headings are skipped. UTF-16 needs a byte order mark.
+- A time is ISO 8601, as BigQuery or a spreadsheet writes it, or a Unix time since September 2001. `03.01.2030` is in January, and `03/01/2030` is refused unless another row shows the order.
+- `5,000` and `5.000` are refused if the column allows both readings, and so is `5,250` unless commas separate the cells.
+- A folder's files are read once each, however many links lead to them. A file beside its copy is refused.

@@ -12,3 +12,7 @@ any `release` entry he likes; all that he gains is that a real release becomes u
 
 **Cost.** A range that was not planned cannot be released later. Summing released windows gives it, with more
 noise. This was decided by reasoning; nothing was measured.
+
+## The delay, as measured
+
+- An upload waits for its period, an hour of grace, and the witnesses' next signature. On a local cluster with no uploads and its clock at normal speed, releases were readable 283 s after the grace ended (one run, at `8921402`). So the longest delay is **7 h 5 min** for six-hourly releases and **2 h 5 min** for hourly ones.

@@ -89,3 +89,8 @@ I took that test's first failure for the `ROLLUP`'s, and it was the sum's. The j
 - `waves-by-category` needs epsilon 0.9, and not 0.75, to show a wave as plainly. `new-scam-domains` keeps its own noise, since the worst case would double its threshold, and so says "at least".
 - The demo's 12,000 phones give wide intervals, so its two sampled jobs have epsilon 8.
 - **No interval covers what a few phones do.** In one test fleet, 420 phones with 25 to 318 warnings each had 1.8% of all events beyond the wide cap. Counts by action then held 81% of the time, and were seldom marked. [Rows now pool that sign](phones-beyond-the-wide-cap.md).
+
+## From two totals to one estimate
+
+- A large cohort's estimate goes by its own wide total. A small one's is its narrow total, times the ratio that all cohorts show together, and is too low in a wave.
+- The interval holds all that the cohort's own two totals allow, so a small cohort's is lopsided, as in `220 (150 to 2900)`. Longer releases, a larger `epsilon` and sums narrow it.

@@ -33,3 +33,10 @@ The daily work waits for the next day instead. It also downloads the model from 
 
 The JVM resumes TLS sessions by default, so each socket gets a TLS context of its own. A test's server sets a cookie and issues tickets, and checks that neither comes back.
 The requests of one check-in share a connection, because handshakes are much of what a check-in costs the servers. We compile and test against Debian's OkHttp 3.13 only.
+
+## When a run is shared, and when a task is busy
+
+- An app that is run when it asks, or twice a day, has a spare run for the fetch. If it has had none for two days, and its token will end within a week or two more runs, the two **share a run**: the fetch leaves from another thread, at a random moment within `spareSeconds`, and neither waits for the other. No upload is sent in two shared runs. A run in which every request says `NotSent` counts as none.
+- `spareSeconds` is 20 by default and at least, and the fetch leaves at least six seconds before a deadline. The day's first check-in also spends them on retries.
+- While the phone has a token, `fetchTokens` says `busy` just after the daily work's check-in, or if it would put that off for a second day, or after three days without a run.
+- It tries the addresses in a random order until one takes a connection, and last those that have failed in the past ten minutes.

@@ -52,3 +52,7 @@ At first the app had to write its own, so by default a reinstall still lost its 
 | **iOS's keychain, for this device only** | Chosen. Apple does not promise that it outlasts an uninstall |
 
 We had neither Google's library nor Apple's. The stand-ins for Block Store are written from our memory of its interface, so they test our logic and not that memory.
+
+## A computer's vault
+
+- By default, a folder in `~/.tally-vaults`, named by the path of Tally's own. A folder that is moved keeps its vault, and a copy of a vault is empty. If the home cannot be written, it is in `.tally-vaults` in the highest folder above Tally's that this user owns and no other can write, on the same disk. If the folder around Tally's is not such a one, there is none, and a reinstall waits for its next token.

@@ -39,3 +39,8 @@ For a table as busy as `links_scanned`, the default noise had 19% of the total h
 | The front runs `tally-lab` as a child | Chosen. One at a time, one thread, niceness 10, killed after 20 s or when the engineer hangs up. Leaving the program out turns the feature off |
 
 Niceness 19 would yield more, but on a saturated core it gets 1.5% of the time, and even compiling the job would miss the deadline.
+
+## What a trial simulates
+
+- **A simulated fleet** follows the plan's guesses. Its columns are drawn independently, so it tells you how good an answer would be, and nothing about what the answer is. A note names any count whose truth is 0 throughout. The release is the last of the job's first 28 days, when meters hold back most. After ten seconds the phones simulated so far stand for the rest, which makes cohorts near the threshold rough.
+- Each phone uploads once on each day on which it has events, and the release shown is the one with most uploads. `--scale 100` counts each phone 100 times, and leaves the noise and the thresholds as they are.
