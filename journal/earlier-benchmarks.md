@@ -188,7 +188,7 @@ The load came from `tally load`. The check compares every release with the sum o
 one of which counts every upload, and within the noise for the rest. It passed in every run. Only in overload were
 some check-ins left unanswered, and those may count or not. These are not whole phones: they check receipts, but take
 the offer on trust. `tally fleet` has whole phones and judges every promise, and
-[runs in shares too](../docs/workloads.md#from-several-machines).
+[runs in shares too](../workloads/README.md#from-several-machines).
 
 ### The runs
 

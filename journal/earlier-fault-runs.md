@@ -92,7 +92,7 @@ One run of `tally fleet --workload workloads/failovers.toml`, at 3,000 a second.
 ## On separate machines
 
 Three servers of 4 cores (a ledger replica, an aggregator and a front on each) and four witnesses, set up as in
-[workloads.md](../docs/workloads.md#on-other-machines) with `workloads/steady.toml`: 3,000 a second for 120 s, from one generator of 8 cores.
+[workloads.md](../workloads/README.md#on-other-machines) with `workloads/steady.toml`: 3,000 a second for 120 s, from one generator of 8 cores.
 Faults came from outside, by the machines' host. **No run broke a promise, and all 135 releases came in each.** In the first four rows the generator
 held retries back for up to 2 to 5 s, and all but 285 of the phones without a `saved` were told that their slot had closed: an hour passes in 5 s.
 

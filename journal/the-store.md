@@ -56,3 +56,13 @@ The price is that the first use of a segment after a start reads all of it, and 
 - **The reserve.** A disk that simply filled up could never empty: batches are deleted only after a checkpoint has been stored.
 - **SHA-256** and not a faster checksum, which would be one more dependency for 0.2 µs.
 - **Paths name the node**, so that two wrong addresses cannot make one store a quorum, and a stranger's 404 is not "absent".
+
+## The cost of a put
+`cargo run -p store --example speed -- FOLDER BYTES` measures a put. These are medians of two runs of the `dev` profile, on ext4 and a virtual EPYC whose other work held the load between 35 and 100:
+
+| CPU for one put, µs | 100 uploads (12.4 KB) | 650 uploads (81 KB) |
+|---|---|---|
+| Called directly | 164, 167 | 414, 423 |
+| Over HTTP, with the caller | 275, 291 | 562, 494 |
+| The same, with 24 in flight | 96, 108 | 408, 243 |
+| One direct and two over HTTP, **for each upload** | 7.1, 7.5 | 2.4, 2.2 |

@@ -1,6 +1,6 @@
 //! Judges a run of Tally from the clients' side alone. It shares no code with the system that it judges.
 //!
-//! [`history`] is the record of a run, and [`judge`] holds it against the promises. `docs/promises.md` lists the
+//! [`history`] is the record of a run, and [`judge`] holds it against the promises. `lab/checker/README.md` lists the
 //! checks. [`shares`] makes one history of those that several machines wrote.
 
 mod accuracy;

@@ -13,7 +13,7 @@ use crate::{
     recovery::Gap,
 };
 
-/// The outcome of a run. `docs/workloads.md` explains each figure.
+/// The outcome of a run. `workloads/README.md` explains each figure.
 #[derive(Serialize)]
 pub struct Report {
     /// The judge found no promise broken, and no node ended without being told to. `None` for one share of a

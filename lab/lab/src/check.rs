@@ -37,6 +37,6 @@ pub fn run(args: &Args) -> Result<()> {
     } else {
         say!("{judgement}");
     }
-    ensure!(judgement.ok(), "the run did not pass; docs/promises.md explains each check");
+    ensure!(judgement.ok(), "the run did not pass; lab/checker/README.md explains each check");
     Ok(())
 }

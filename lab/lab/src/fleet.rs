@@ -10,7 +10,7 @@ use crate::{files, output::say, switch::Switch};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Phones, analysts and faults, as docs/workloads.md describes them
+    /// Phones, analysts and faults, as workloads/README.md describes them
     #[arg(long, value_name = "FILE")]
     workload: PathBuf,
     /// Write the report here too, as JSON
@@ -143,7 +143,7 @@ pub async fn run(args: Args) -> Result<()> {
     .await?;
     say!("{report}");
     write_report(&serde_json::to_vec_pretty(&report)?)?;
-    ensure!(report.ok != Some(false), "the run did not pass; docs/promises.md explains each check");
+    ensure!(report.ok != Some(false), "the run did not pass; lab/checker/README.md explains each check");
     report.demand_healing()?;
     recover_within.map_or(Ok(()), |limit_s| report.demand_recovery(limit_s))
 }

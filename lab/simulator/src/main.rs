@@ -1,5 +1,5 @@
 //! Deterministic simulation: the production code runs in one process, on simulated time, network and disks, while
-//! faults strike it. Everything follows from a seed, so any failure can be replayed. See `docs/simulator.md`.
+//! faults strike it. Everything follows from a seed, so any failure can be replayed. See `lab/simulator/README.md`.
 //!
 //! [`kernel`] is the simulated operating system, and knows nothing of Tally. [`faults`] strikes whatever runs on it.
 //! The [scenarios](Scenario) are in [`deployment`] and [`lone_store`], and [`campaign`] plays many seeds of them.

@@ -6,7 +6,7 @@
 //!
 //! A node runs one [`Writer`]. It decides when to start three machines which have no clock, and on which alone that
 //! promise rests: an [`Opener`], an [`Appender`] and a [`Sealer`]. [`Segments`] replays the ledger's [`Record`]s, and
-//! tells a counter what a slot holds. `docs/segments.md` gives the argument.
+//! tells a counter what a slot holds. `lib/segment/README.md` gives the argument.
 
 mod appender;
 mod batch;

@@ -1,6 +1,6 @@
 //! What a put costs, called directly and over HTTP. The caller runs in this process, so its cost is included.
 //!
-//! Usage: `speed FOLDER BYTES`. See docs/segments.md.
+//! Usage: `speed FOLDER BYTES`. See lib/store/README.md.
 
 use std::time::{Duration, Instant};
 

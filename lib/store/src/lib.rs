@@ -5,7 +5,7 @@
 //! - A list names only what would survive a power cut.
 //!
 //! A store knows nothing of fences, writers or the ledger, and cannot tell that its disk is an old copy. [`routes`]
-//! serves one, and a [`Remote`] calls it. `docs/segments.md` gives the files and the routes.
+//! serves one, and a [`Remote`] calls it. `lib/store/README.md` gives the files and the routes.
 
 mod blobs;
 mod error;

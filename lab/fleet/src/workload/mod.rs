@@ -1,4 +1,4 @@
-//! A workload file: phones, analysts and faults. `docs/workloads.md` explains every key.
+//! A workload file: phones, analysts and faults. `workloads/README.md` explains every key.
 
 mod rules;
 mod tables;

@@ -1,6 +1,6 @@
 //! The tables of a workload file, with their defaults.
 
-#![allow(missing_docs, reason = "each field is a key that `docs/workloads.md` explains")]
+#![allow(missing_docs, reason = "each field is a key that `workloads/README.md` explains")]
 
 use std::{collections::BTreeMap, fmt};
 

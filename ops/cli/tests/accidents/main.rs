@@ -1,4 +1,4 @@
-//! The accidents of `docs/accidents.md`, on the real binaries.
+//! The accidents of `README.md`, on the real binaries.
 
 mod bars;
 mod chips;

@@ -8,8 +8,8 @@ use fleet::Workload;
 fn every_planted_bug_still_applies_and_names_what_catches_it() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize().unwrap();
     let (folder, checks) =
-        (root.join("planted-bugs"), fs::read_to_string(root.join("docs/promises.md")).unwrap());
-    let listing = fs::read_to_string(root.join("docs/accidents.md")).unwrap();
+        (root.join("planted-bugs"), fs::read_to_string(root.join("lab/checker/README.md")).unwrap());
+    let listing = fs::read_to_string(root.join("planted-bugs/README.md")).unwrap();
     let assert_applies = |patch: &Path| {
         let mut git = Command::new("git");
         git.args(["apply", "--check"]).arg(patch).current_dir(&root);
@@ -23,7 +23,7 @@ fn every_planted_bug_still_applies_and_names_what_catches_it() {
     for patch in patches {
         assert_applies(&patch);
         let name = patch.file_stem().unwrap().display();
-        assert!(listing.contains(&format!("`{name}`")), "docs/accidents.md does not list {name}");
+        assert!(listing.contains(&format!("`{name}`")), "planted-bugs/README.md does not list {name}");
         let text = fs::read_to_string(&patch).unwrap();
         // Without context, a line that a patch only adds would go wherever its old line number now is.
         assert!(text.lines().any(|line| line.starts_with(' ')), "{name} has no lines of context");

@@ -1,4 +1,4 @@
-//! What counters keep in the stores, and under which labels. No I/O. `docs/counting.md` gives the formats.
+//! What counters keep in the stores, and under which labels. No I/O. `services/node/README.md` gives the formats.
 
 use aggregator::api::{PartName, ROOT_VERSION, Sealed, UNORDERED_ROOT_VERSION};
 use bytes::Bytes;
