@@ -19,10 +19,13 @@ pub fn can_be_regions(shape: Shape) -> bool {
     u32::from(shape.fronts) >= FULL_SITES
 }
 
-/// A local topology whose sites are its regions. If there are relays, each front has one beside it.
+/// A local topology whose sites are its regions. If there are relays, each front has one beside it. An issuer has a standby.
 pub fn in_regions(shape: Shape, address: &str) -> Topology {
     let relays = if shape.relays > 0 { shape.fronts } else { 0 };
     let mut topology = Topology::local(Shape { relays, ..shape }, address);
+    if shape.tokens {
+        topology = topology.with_local_standby();
+    }
     for machine in &mut topology.machines {
         machine.region = Some(format!("site-{}", site(&machine.nodes()[0], true)));
     }

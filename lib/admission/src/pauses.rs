@@ -9,7 +9,7 @@ use std::{
 };
 
 use protocol::{CheckedJob, Job};
-use question::Notes;
+use question::{Notes, Rollout};
 
 /// The owner of the jobs that measure who answered, which others rest on.
 pub const DEPLOYMENT: &str = "tally";
@@ -22,9 +22,10 @@ pub fn paused_by(job: &Job) -> BTreeSet<String> {
     if job.notes.contains(r#""pauses""#) { Notes::of(job).pauses } else { BTreeSet::new() }
 }
 
-/// Whether another job can pause this one. One that pauses others cannot be, so no pause undoes another.
+/// Whether another job can pause this one. One that pauses others cannot be, so no pause undoes another. Nor can a
+/// rollout's, since its stage and the jobs that guard it must be on offer together.
 pub fn can_be_paused(job: &Job) -> bool {
-    paused_by(job).is_empty() && Notes::of(job).owner != DEPLOYMENT
+    paused_by(job).is_empty() && Notes::of(job).owner != DEPLOYMENT && Rollout::of(job).is_none()
 }
 
 /// Those of one day's `jobs` that none of them pauses.

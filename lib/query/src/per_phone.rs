@@ -15,8 +15,8 @@ use crate::{
     weighted::Weighted,
 };
 
-/// The name of the mean of `COUNT(*)`.
-pub(crate) const PHONES: &str = "phones";
+/// The name of the mean of `COUNT(*)`. A phone adds to it on each day that it has a row.
+pub(crate) const PHONES: &str = "active_phone_days";
 
 impl Draft<'_> {
     /// A count that the result shows or works with stays where it is, as a wide counter, and gains a mean. Any other becomes one.

@@ -224,6 +224,12 @@ async fn a_worse_guard_stops_a_rollout_by_itself_though_a_front_is_down() {
     let trial = Trial::before(START).await;
     let Stage { site, cluster, api } = &trial.stage;
     site.ok("rollout start trial.sql --guard guard.sql --model 2 --percent 50");
+    for part in ["trial", "trial.missed"] {
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (days = 1, pauses = '{part}') {MISSED}");
+        fs::write(site.path("incident.sql"), sql).unwrap();
+        site.fails("job create incident.sql", "it is part of a rollout");
+        site.fails(&format!("job retire {part}"), "`tally rollout back trial` ends it all");
+    }
     let (mut phones, mut versions) = (trial.phones(PHONES), vec![1; PHONES]);
     for day in 0..2 {
         versions = trial.live(&mut phones, &versions, 2, START.plus(24 * day + 1)).await;

@@ -11,6 +11,7 @@ use protocol::{Hash, Job, Slot, Slots, encode};
 use query::{
     Caveat, Interval,
     alerts::{self, Episode, HISTORY_HOURS, LISTED_HOURS, Reading, Track},
+    lead_in,
 };
 use question::{CHECK_INS, Notes, Question, Value, Watch, When};
 use serde::{Deserialize, Serialize};
@@ -93,15 +94,25 @@ impl Watcher {
         (!watches.is_empty()).then(|| Self { job: job.clone(), watches, now })
     }
 
-    /// The releases that it needs.
-    pub fn selection(&self) -> Selection {
-        Selection { from: Some(self.now.0.saturating_sub(HISTORY_HOURS)), ..Selection::default() }
+    /// The releases that it needs: the shortest, and a lead-in's if it takes those too.
+    pub fn selections(&self) -> impl Iterator<Item = Selection> + use<> {
+        let shortest =
+            Selection { from: Some(self.now.0.saturating_sub(HISTORY_HOURS)), ..Selection::default() };
+        let has_other_lead_in = lead_in::hours(&self.job).is_some() && self.job.releases[0].length > 1;
+        let hourly =
+            (has_other_lead_in && self.has_only_limits()).then_some(Selection { hours: Some(1), ..shortest });
+        [shortest].into_iter().chain(hourly)
+    }
+
+    /// A limit is the same for releases of any length, and a baseline is not.
+    fn has_only_limits(&self) -> bool {
+        self.watches.iter().all(|it| matches!(it.when, When::Above(_) | When::Below(_)))
     }
 
     /// Whether the releases of this job of the name can be held against those of the present one.
     pub fn takes(&self, job: &Job) -> bool {
         let shortest = |job: &Job| job.releases.first().map(|kind| kind.length);
-        asks_the_same(&self.job, job) && shortest(&self.job) == shortest(job)
+        asks_the_same(&self.job, job) && (self.has_only_limits() || shortest(&self.job) == shortest(job))
     }
 
     /// Those of a release of a job that it [takes](Self::takes). `None` if the release's marks say that its numbers may be off.

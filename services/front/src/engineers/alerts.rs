@@ -142,7 +142,9 @@ fn begin(series: &Series<'_>, now: Slot) -> Option<(Hash, Arc<Watcher>, Vec<List
     let watcher = Watcher::new(present, now)?;
     let terms = Vec::from_iter(series.jobs.iter().filter(|it| watcher.takes(&it.job)).map(|it| it.job.id()));
     let releases = series.releases(|job, slots| {
-        slots.end <= now && terms.contains(&job.id()) && watcher.selection().includes(job, slots)
+        slots.end <= now
+            && terms.contains(&job.id())
+            && watcher.selections().any(|it| it.includes(job, slots))
     });
     Some((present.id(), watcher.into(), releases))
 }

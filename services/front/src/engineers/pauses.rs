@@ -1,12 +1,12 @@
 //! Who may [pause](admission::pauses) which jobs, and which are paused. No I/O.
 
 use admission::{
-    days_of,
+    Amended, days_of,
     pauses::{can_be_paused, paused_by},
 };
 use protocol::{CheckedJob, Job, Slots};
 use query::coverage;
-use question::Notes;
+use question::{Notes, Rollout};
 use transport::{Problem, StatusCode};
 
 use super::{create::Neighbours, teams::Caller};
@@ -31,6 +31,9 @@ impl Neighbours {
                 () if named.iter().any(|it| !paused_by(it).is_empty()) => {
                     "it pauses others; retire it instead"
                 }
+                () if named.iter().any(|it| Rollout::of(it).is_some()) => {
+                    "it is part of a rollout; `tally rollout back` ends that"
+                }
                 () if named.iter().any(|it| !can_be_paused(it) || coverage::is_measuring(it)) => {
                     "it measures who answers the other jobs"
                 }
@@ -47,10 +50,13 @@ impl Neighbours {
 }
 
 /// What these `pausing` jobs, none of which is retired, do to `job`. A job's pause and its lead-in's are one.
-pub(super) fn pauses_of(job: &CheckedJob, pausing: &[&CheckedJob]) -> Vec<Pause> {
+pub(super) fn pauses_of(job: &CheckedJob, pausing: &[&CheckedJob], amended: &Amended) -> Vec<Pause> {
     let mut pauses = Vec::<Pause>::new();
-    for other in pausing.iter().filter(|it| paused_by(it).contains(&job.name) && can_be_paused(job)) {
+    for other in pausing.iter().filter(|it| {
+        amended.lasts_until(it, it.slots.start) && paused_by(it).contains(&job.name) && can_be_paused(job)
+    }) {
         let days = days_of(other);
+        let days = Slots { end: amended.at(other).unwrap_or(days.end), ..days };
         let meets =
             |it: &&mut Pause| it.by == other.name && it.slots.start <= days.end && days.start <= it.slots.end;
         match pauses.iter_mut().find(meets) {

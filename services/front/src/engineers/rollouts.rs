@@ -197,6 +197,24 @@ impl Logged {
 }
 
 impl Shared {
+    /// Refuses `series` if it is a stage or a rate of a rollout that is under way, whose jobs must end together.
+    pub(super) fn refuse_part_of_rollout(&self, series: &str) -> Result<(), Problem> {
+        let stages = self.read_series(series, |catalog, series| {
+            let job = &series.current().job;
+            let running = catalog.jobs_ending_after(Slot::at(catalog.position().time())).map(|it| &it.job);
+            let has_it = |it: &&Arc<CheckedJob>| it.name == job.name || rates_of(it).contains(&job.name);
+            let stages =
+                running.filter(|it| Rollout::of(job).is_some() && Stage::of(it).is_some()).filter(has_it);
+            Ok(BTreeSet::from_iter(stages.map(|it| it.name.clone())))
+        })?;
+        match stages.iter().find(|name| self.rollout(name).is_ok_and(|it| it.state.is_live())) {
+            Some(name) => Err(refusal(&format!(
+                "that job is part of a rollout; `tally rollout back {name}` ends it all"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     fn rollout(&self, name: &str) -> Result<Logged, Problem> {
         let missing = || Problem::not_found("no_such_rollout", "the latest job of that name is no rollout");
         self.read_series(name, |catalog, series| {

@@ -267,6 +267,19 @@ fn the_phones_that_lack_recent_warnings_are_measured() {
 }
 
 #[test]
+fn a_limit_is_watched_in_a_lead_ins_hours_and_a_rise_is_not() {
+    let hours = |alert: &str| {
+        let job = compile(&EXAMPLE.replace("'1h'", "'1d'").replace("alert = TRUE", alert)).unwrap();
+        let job =
+            Job { notes: Notes { lead_in_hours: Some(5), ..Notes::of(&job) }.text(), ..Job::clone(&job) };
+        let (watcher, hourly) = (Watcher::new(&job, Slot(FIRST)).unwrap(), compile(EXAMPLE).unwrap());
+        (Vec::from_iter(watcher.selections().map(|it| it.hours)), watcher.takes(&hourly))
+    };
+    assert_eq!(hours("alert = 'warned > 1%'"), (vec![None, Some(1)], true));
+    assert_eq!(hours("alert = TRUE"), (vec![None], false));
+}
+
+#[test]
 fn any_text_as_an_alert_is_refused_or_names_a_measure() {
     let pieces = ["warned", "warned", " rises", ">", "<", "=", "%", ",", " ", "0.2", "1e999", "-", "é", "5"];
     let (mut dice, mut accepted) = (ChaCha8Rng::seed_from_u64(1), 0);

@@ -226,7 +226,7 @@ fn every_form_of_a_result_says_that_its_rates_are_per_phone() {
                 report.heading_of(&report.measures[0]) == "slow (per phone)",
                 Samples::page(&[Box::new(Samples::of(&sent.0, &report, 0))])
                     .contains("tally_result_per_phone{"),
-                report.counts().any(|at| report.columns[at].name == "phones"),
+                report.counts().any(|at| report.columns[at].name == "active_phone_days"),
                 is_near(report.rows[0].measures[0].unwrap(), 0.25, 0.02),
             ];
             assert_eq!(labels, [is_per_phone; 5], "{report:?}");
