@@ -22,6 +22,7 @@ const UNSAFE: &[&str] = &[
     "rsa-batch/src/vector",
     "rsa-signing/src/lanes.rs",
     "sdk/src/web/host.rs",
+    "serving/src/socket.rs",
     "x25519-batch/src/vector",
     "power-cut/src/intercept.rs",
     "simulator/src/kernel",

@@ -124,6 +124,8 @@ async fn nd52_an_upload_for_a_later_hour_does_not_widen_a_loss_of_batches() {
     stage.takes_an_upload_for(10).await;
     lose_batches(&stage, &nodes(&stage));
     stage.cluster.start_all().unwrap();
+    // A loss takes every hour until it is logged.
+    until_a_segment(&stage, is_lost).await;
     stage.go_to(3).await;
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
     stage.go_to(5).await;
