@@ -1,6 +1,6 @@
 //! How far the loss of a whole triple's batches reaches.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use anyhow::ensure;
 use deployment::{Process, Role};
@@ -122,10 +122,21 @@ async fn nd52_an_upload_for_a_later_hour_does_not_widen_a_loss_of_batches() {
     let stage = Stage::start().await;
     stage.save_some().await;
     stage.takes_an_upload_for(10).await;
+    let before = eventually("a segment for each node", async || {
+        let mut segments = Segments::default();
+        stage.log().await?.entries().iter().try_for_each(|entry| segments.push(entry))?;
+        let open = Vec::from_iter(segments.unsealed());
+        ensure!(BTreeSet::from_iter(open.iter().map(|it| it.open().node)).len() == 3, "one has none");
+        Ok(Vec::from_iter(open.iter().map(|it| it.id())))
+    })
+    .await;
     lose_batches(&stage, &nodes(&stage));
     stage.cluster.start_all().unwrap();
-    // A loss takes every hour until it is logged.
+    // A loss takes every hour until it is logged, and each node's segment is sealed by itself.
     until_a_segment(&stage, is_lost).await;
+    for id in before {
+        until_a_segment(&stage, |it| it.id() == id && it.seal().is_some()).await;
+    }
     stage.go_to(3).await;
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
     stage.go_to(5).await;
