@@ -87,7 +87,15 @@ pub async fn prepare(
     };
     if !share.leads() {
         eprintln!("waiting for share 0 to log the first jobs");
-        let newest = site.phone_that_has_seen(None, &ids).await.context("is share 0 running?")?;
+        // Across regions, logging 200 jobs takes minutes.
+        let logged = || site.mirror.borrow().catalog.job_entries();
+        let newest = loop {
+            let before = logged();
+            match site.phone_that_has_seen(None, &ids).await {
+                Err(_) if logged() > before => {}
+                outcome => break outcome.context("is share 0 running?")?,
+            }
+        };
         site.wait_for_relays(relays).await?;
         return Ok(Starts { config: site.config, points: vec![newest] });
     }
