@@ -1,4 +1,4 @@
-"""Plays the scenarios of retries.py, settings.py, placements.py, nodes.py and apps.py. They extend changes.py.
+"""Plays the scenarios of retries.py, settings.py, placements.py, nodes.py, apps.py, standbys.py and teams.py.
 
 target/outside-venv/bin/python promises/topics.py SCENARIO      from the repository's root; with none, it lists them
 """
@@ -18,9 +18,11 @@ import placements
 import play
 import retries
 import settings
+import standbys
+import teams
 
 SCENARIOS: dict[str, Any] = apps.SCENARIOS | placements.SCENARIOS | retries.SCENARIOS | settings.SCENARIOS
-SCENARIOS |= nodes.SCENARIOS
+SCENARIOS |= nodes.SCENARIOS | standbys.SCENARIOS | teams.SCENARIOS
 
 
 def main(name: str) -> bool:
@@ -28,7 +30,7 @@ def main(name: str) -> bool:
     folder = Path(os.environ.get("TALLY_RUNS", "target/promises")).absolute() / name
     shutil.rmtree(folder, ignore_errors=True)
     play.SCENARIOS[name] = SCENARIOS[name]
-    kind = placements.Play if name in placements.SCENARIOS else changes.Play
+    kind = next((it.Play for it in (placements, standbys, teams) if name in it.SCENARIOS), changes.Play)
     kind(name, folder, Path(os.environ.get("TALLY_BIN", "target/release")).absolute() / "tally").play()
     return bool(check.check(folder))
 

@@ -1,11 +1,14 @@
 """A phone's ways to the servers. They record every upload and token request, and lose some answers."""
 
 import json
+import random
 import time
 
 from phone import oblivious
 from phone.messages import sha256
 from phone.postcard import Malformed
+
+from .site import Answer, Site
 
 LOST_ANSWERS = 0.05
 
@@ -78,12 +81,22 @@ def issuer(site, account, device="phone"):
     """The issuer, as one of an account's devices calls it."""
 
     def ask(day, request):
-        began, (address,) = time.monotonic(), site.addresses("issuer")
-        with site.connect(address) as connection:
-            credential, content_type = f"{account}/{device}", "application/private-token-request"
-            status, body = connection.ask(f"/v1/tokens/{day}", request, credential, content_type)
-        facts = dict(began=began, account=account, day=day, request=name_of(request), response=name_of(body))
-        site.record("issue", status=status, **facts)
-        return body if status == 200 else None
+        addresses = site.addresses("issuer")
+        for address in random.sample(addresses, len(addresses)):
+            status, body = ask_issuer(site, address, account, device, day, request)
+            if status == 200:
+                return body
+        return None
 
     return ask
+
+
+def ask_issuer(site: Site, address: str, account: str, device: str, day: int, request: bytes) -> Answer:
+    began = time.monotonic()
+    with site.connect(address) as connection:
+        answer = connection.ask(
+            f"/v1/tokens/{day}", request, f"{account}/{device}", "application/private-token-request"
+        )
+    facts = dict(began=began, account=account, day=day, request=name_of(request), response=name_of(answer.body))
+    site.record("issue", status=answer.status, by=address, **facts)
+    return answer
