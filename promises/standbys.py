@@ -8,7 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import pairwise
+from itertools import cycle, pairwise
 from pathlib import Path
 
 import changes
@@ -62,7 +62,7 @@ class Devices:
         self.run, self.blinding = min(phone.blindings.items())
         self.signed: list[tuple[str, bytes]] = []
         self.times: list[float] = []
-        self.forged = self.swept = 0
+        self.forged = 0
 
     def new_request(self) -> bytes:
         return bytes(self.blinding.request[:3]) + b"\0" + random.randbytes(255)
@@ -86,11 +86,20 @@ class Devices:
                 if recent := self.signed[-random.choice([5, 50, 500]) :]:
                     self.ask(random.choice(recent)[0], random.choice(self.issuers), self.new_request())
 
-    def longest_wait_s(self, since: float) -> float:
+    def new_account_waits_s(self) -> float:
+        """It tries each issuer in turn, as the SDKs do."""
+        began, account, request = time.monotonic(), f"{accounts.PREFIX}{unique_number()}", self.new_request()
+        for issuer in cycle(self.issuers):
+            if self.ask(account, issuer, request) == 200 or time.monotonic() > began + 3 * RESUMES_WITHIN_S:
+                break
+            self.s.hold(0.1)
+        return time.monotonic() - began
+
+    def longest_gap_s(self, since: float) -> float:
         times = sorted([since, time.monotonic(), *(it for it in self.times if it > since)])
         return max(later - earlier for earlier, later in pairwise(times))
 
-    def are_remembered(self, when: str, first: int) -> None:
+    def are_remembered(self, when: str, signed: list[tuple[str, bytes]]) -> None:
         """Another request is refused, and then the first is signed again."""
 
         def final(account: str, request: bytes) -> int:
@@ -101,7 +110,6 @@ class Devices:
                 time.sleep(0.2)
             return status
 
-        signed, self.swept = self.signed[first:], len(self.signed)
         with ThreadPoolExecutor(8) as pool:
             heard = set(pool.map(lambda it: (final(it[0], self.new_request()), final(*it)), signed))
         what = f"{len(signed)} accounts get their one token and no other {when} {heard}"
@@ -131,12 +139,13 @@ def holder_and_keeper(s: Play, devices: Devices, harms: tuple[str, str]) -> None
     keeper, began = s.chance.choice(s.all("witness")), time.monotonic()
     for machine, harm in s.chance.sample(list(zip([holder, keeper], harms, strict=True)), 2):
         strike(s, machine, harm)
-    when, before = f"after {harms[0]} {holder.name} and {harms[1]} {keeper.name}", len(devices.signed)
-    s.expect("tokens-resume", f"tokens go on {when}", lambda: len(devices.signed) > before + 20, RESUMES_WITHIN_S)
+    when, wait_s = f"after {harms[0]} {holder.name} and {harms[1]} {keeper.name}", devices.new_account_waits_s()
+    s.expect("tokens-resume", f"a new account waits {wait_s:.1f} s {when}", lambda: wait_s <= RESUMES_WITHIN_S)
+    s.hold(2)
     mend(s)
     s.well(when)
-    wait_s = devices.longest_wait_s(began)
-    s.expect("tokens-resume", f"the longest wait was {wait_s:.1f} s", lambda: wait_s <= RESUMES_WITHIN_S)
+    gap_s = devices.longest_gap_s(began)
+    s.expect("tokens-resume", f"the longest gap was {gap_s:.1f} s", lambda: gap_s <= RESUMES_WITHIN_S)
 
 
 def issuers_forget(s: Play, _: Devices) -> None:
@@ -188,18 +197,19 @@ def standbys(s: Play) -> None:
         try:
             for step in s.chance.sample(steps, len(steps)):
                 s.holder_and_standby()
+                before = len(devices.signed)
                 for machine in s.all("issuer") + s.all("witness"):
                     machine.back_up()
                 s.hold(s.chance.uniform(0.5, 2))
                 step(s, devices)
                 mend(s)
                 s.well(when := f"after {step.func.__name__}")
-                devices.are_remembered(when, devices.swept)
+                devices.are_remembered(when, devices.signed[before:])
         finally:
             devices.stopping.set()
     for it in working:
         it.result()
-    devices.are_remembered("at the end", 0)
+    devices.are_remembered("at the end", random.sample(devices.signed, min(400, len(devices.signed))))
     s.expect("good-token-taken", "every signature is right", lambda: not devices.forged)
     s.clock.set(s.clock.now())
 

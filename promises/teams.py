@@ -6,13 +6,15 @@ import threading
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import pairwise
 from typing import Any
 
 import changes
 import check
 import play
 import retries
-from harness import engineer
+from harness import auditor, engineer
+from phone.jobs import ranges
 from phone.messages import decode_entry, entry_id
 
 DELTA = 5e-12
@@ -27,12 +29,20 @@ class Play(changes.Play):
         super().collect(self.ask_for_the_unlisted)
 
     def ask_for_the_unlisted(self) -> None:
-        """Fronts do not list the releases that an amended job would have had. The judge wants an answer for each."""
+        """Fronts list no lead-in as a job, and no release of an amended job. The judge wants an answer for each."""
         asker = engineer.Engineer(self.site)
-        front = asker.fronts[0]
-        for job in filter(lambda it: it["name"] == "ours", json.loads(asker.call(front, "/api/jobs").body)):
-            for end in range(job["slots"]["start"] + 24, min(job["slots"]["end"] + 1, self.clock.slot()), 24):
-                self.cluster.wait_until("its answer is final", partial(asker.ask, front, (job["id"], end - 24, end)))
+        front, now = asker.fronts[0], self.clock.slot()
+        self.cluster.wait_until("the log is read", auditor.Auditor(self.site, front).read_log)
+        for name, job in self.logged_jobs().items():
+            for slots in (it for kind in job.releases for it in ranges(job, kind) if it.stop < now):
+                ask = partial(asker.ask, front, (name, slots.start, slots.stop))
+                self.cluster.wait_until(f"{job.name} has a final answer for {slots}", ask)
+
+    def logged_jobs(self) -> dict[str, Any]:
+        lines = (it for path in (self.site.folder / "record").iterdir() for it in path.read_text().splitlines())
+        entries = {bytes.fromhex(it) for line in lines if '"entries"' in line for it in json.loads(line)["entries"]}
+        decoded = {entry_id(it).hex(): decode_entry(it) for it in entries if not it.startswith(b"tally segments\n")}
+        return {name: it for name, (kind, it) in decoded.items() if kind == "job"}
 
     def search(self) -> None:
         super().search()
@@ -56,14 +66,13 @@ def daily_loss(job: Any) -> float:
 def logged_cases(s: Play) -> list[tuple[str, bool, str]]:
     """What the log says of the job, and what phones sealed for it."""
     convert, events = check.read(s.site.folder)
-    r, lines = convert(events), (it for path in (s.site.folder / "record").iterdir() for it in path.open())
-    entries = {bytes.fromhex(it) for line in lines if '"entries"' in line for it in json.loads(line).get("entries", [])}
-    ids = {name for name, job in r.jobs.items() if job.name == "ours"}
-    ours = {entry_id(it).hex(): decode_entry(it)[1] for it in entries if entry_id(it).hex() in ids}
+    r, logged = convert(events), s.logged_jobs()
+    ours = {name: job for name, job in logged.items() if job.name == "ours"}
+    ids = set(ours)
     urgent = {name for name, job in r.jobs.items() if job.name == "urgent"}
     asked: dict[int, set[str]] = defaultdict(set)
     for upload in r.uploads.values():
-        asked[upload.slot] |= set(upload.jobs)
+        asked[upload.slot] |= {it for it in upload.jobs if upload.slot in logged[it].slots}
     paused = {slot // 24 for slot, jobs in asked.items() if jobs & urgent}
     days = {slot // 24 for slot, jobs in asked.items() if jobs & ids}
     counted = Counter(
@@ -158,6 +167,10 @@ def teams(s: Play) -> None:
         status, body = asker.call(front, "/api/jobs")
         return status == 200 and set(acknowledged.values()) <= {job["id"] for job in json.loads(body)}
 
+    def has_no_overlap(front: str) -> bool:
+        hours = sorted((it["slots"]["start"], it["slots"]["end"]) for it in released(front))
+        return len(hours) > 3 and all(one[1] <= other[0] for one, other in pairwise(hours))
+
     with ThreadPoolExecutor() as pool:
         prying = pool.submit(pry)
         try:
@@ -176,6 +189,7 @@ def teams(s: Play) -> None:
             stopping.set()
     prying.result()
     s.expect("amendments-take-over", "every front lists every job", lambda: all(map(is_logged, asker.fronts)), 10)
+    s.expect("one-job-an-hour", "no front lists an hour twice", lambda: all(map(has_no_overlap, asker.fronts)), 10)
     s.expect("only-readers-read", f"the others got only {dict(heard)}", lambda: heard[403] and not heard[200])
 
 
