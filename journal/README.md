@@ -211,7 +211,7 @@ Where a later decision replaced part of a page, this index says so.
 - [Testing secrets, and sizes that no test reaches](testing-secrets-and-scale.md)
 - [Breaking the system at random](fault-campaign.md)
 - [Checking from outside](checking-from-outside.md)
-- [Checking the switch to nodes from outside](checking-the-switch.md), and [homes and seals](checking-homes-and-seals.md)
+- [Checking the switch to nodes from outside](checking-the-switch.md), [homes and seals](checking-homes-and-seals.md), and [standbys and teams](checking-standbys-and-teams.md)
 - [Checking the promises after 0.1](promise-checks.md), and [before it](promise-checks-of-0.1.md)
 - [An independent check under faults](an-independent-fault-check.md)
 - [The fault check before the split](the-fault-check-before-the-split.md). Replaced by the next.

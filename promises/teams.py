@@ -74,6 +74,11 @@ def logged_cases(s: Play) -> list[tuple[str, bool, str]]:
     for upload in r.uploads.values():
         asked[upload.slot] |= {it for it in upload.jobs if upload.slot in logged[it].slots}
     paused = {slot // 24 for slot, jobs in asked.items() if jobs & urgent}
+    # A lead-in pauses the rest of the day on which it is created. Nothing can take back what phones had sent by then.
+    created_at = min(e["at"] for e in events if e.get("status") == 200 and "pauses" in e.get("sql", ""))
+    created = max(e["slot"] for e in events if e["event"] == "sealed" and e["at"] < created_at)
+    spared = [slot for slot, jobs in asked.items() if jobs & ids and slot // 24 in paused and slot > created]
+    spared += [it.slot for it in r.uploads.values() if ids & set(it.jobs) and urgent & set(it.jobs)]
     days = {slot // 24 for slot, jobs in asked.items() if jobs & ids}
     counted = Counter(
         slot
@@ -88,7 +93,7 @@ def logged_cases(s: Play) -> list[tuple[str, bool, str]]:
         ("one-job-an-hour", set(counted.values()) == {1}, f"{len(counted)} hours are each in one release"),
         ("amendments-take-over", not missed, f"every hour that was asked is released {missed}"),
         ("amendments-take-over", len(served) >= 3, "lead-in, job and amendment were all served"),
-        ("pauses-end", bool(paused) and not paused & days, f"it is not asked on the paused days {paused}"),
+        ("pauses-end", bool(paused) and not spared, f"it is not asked on the paused days {paused}"),
         ("pauses-end", days | paused == set(range(min(days), max(paused) + 2)) | days, f"and is on all others {days}"),
     ]
     (lead_in,) = (job for job in ours.values() if len(job.slots) <= 24)
