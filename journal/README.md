@@ -124,6 +124,7 @@ Where a later decision replaced part of a page, this index says so.
 - [One rollback costs slots once](one-rollback-costs-slots-once.md)
 
 ## Jobs and their answers
+- [Where features met](where-features-met.md)
 - [Weeks, warehouses and bands](weeks-and-warehouses.md)
 - [Twenty questions](twenty-questions.md)
 - [Leading with the answer](the-consoles-answer.md)

@@ -22,3 +22,17 @@ That measures cost at a fixed load for each triple, and not the highest rate, wh
 
 ## Tried so far
 Both ran to a verdict with every machine as a process on four cores, at a few hundred check-ins a second.
+
+### The region's loss, first try: no answer
+At `dc7006b9`, on the 37 machines, for nine minutes. **Seventeen of the eighteen generators never began.** The first logs the 199 jobs one at a time, which takes minutes across regions, and the others gave up waiting. On one machine that had been quick. They now wait for as long as jobs are being logged.
+
+So the load was one share's, 1,667 a second, and the judge refused the record, since it needs all shares. The region was cut off and lost its power at 49 s, and returned with empty disks at 89 s.
+
+| Seconds | Saved | Median, ms | p99 less the generator's own delays, ms |
+|---|---|---|---|
+| 0 to 40 | All | 259 | 388 |
+| 40 to 80 | All | 335 | 1,052 |
+| 80 to 120 | 99.25% | 17,973 | 39,485 |
+
+Receipts never stopped for over 204 ms, and all 601 releases came. The last row is not explained. No server that we looked at used a whole core. The generator used five of its eight, at 3 ms a check-in where we had reckoned one, and lagged by up to 3.4 s; it also had 44,308 failed connections.
+We suspect the generator, and have not shown that. The next try needs twice as many.

@@ -17,6 +17,7 @@ Every run, with each failure's cause. A run that passes on a commit is recorded 
 | `e743b277` | A fresh clone, on a quiet machine | 424 of 425 passed in `computing`, so the later stages did not run | One more call by the fleet had changed every simulated schedule. In seed 10 of `restores-in-turn`, the simulator wiped the only ledger disk with a new build, though a restored peer still failed `/readyz` and said that it lacked blobs. It had asked only whether that peer served. It now heeds that problem too |
 | `c65d3f36` | A fresh clone, on a quiet machine | All passed, in 1,466 s | |
 | `c65d3f36` | Another machine, cold | All passed | |
+| `dc7006b9` | Warm, beside clusters under load and two builds, at a load of up to 142 | `computing`, `outside` and `taint` passed. 1,996 of 1,999 passed in `waiting`, in 535 s | The list of files that may be `unsafe` lacked the event loop's one call. `nd52_…` moved the clock before every lost segment was sealed, and now waits for that; it had failed once more in six runs, and then passed twenty. In `leaks::p7_…` two nodes drew a draft in one run and one in the other. That depends on timing, and the test is unchanged |
 
 The simulator's seeds 1 to 2,000 all passed on nodes at `a2f7b9e4`. That has the new rule for sealing and the mended refill, and lacks the last change to how a count reads ahead.
 At `2163fe1d`, 202 of the seeds from 2,001 on passed before we stopped them, and none failed.
