@@ -65,3 +65,7 @@ Two amendments raced for one midnight, so three jobs of the name were charged a 
 ## Not checked
 
 Rollouts, alerts, quotas, steps, rates per phone, added triples, and the event loop's caps have only their authors' tests. Nothing here ran at 3,000 a second, or on release builds.
+
+## A second reading
+Both first versions were wrong, and both replacements are looser than they could be. `pauses-end` exempts the hour in which the pausing job is created, unless one upload carries both jobs.
+`standbys` mends two seconds after the first new token, so a standby that signs once and then stalls would pass, and its last sweep samples 400 accounts. Neither is tightened yet.
