@@ -25,7 +25,7 @@ use crate::dispatch::Dispatcher;
 const LINGER: Duration = Duration::from_millis(20);
 /// The least time between a batch and the next, if a relay's bundle is in that one. A bundle has lingered already, and
 /// one relay's come less often than this, so they do not wait. Many relays' bundles share a batch.
-const PACE: Duration = Duration::from_millis(15);
+const PACE: Duration = Duration::from_millis(10);
 /// A larger batch would keep one of an aggregator's cores busy for too long.
 const FULL_UPLOADS: usize = 1024;
 /// Leaves room for the length before each upload.

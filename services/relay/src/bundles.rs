@@ -18,8 +18,8 @@ use tokio::{runtime::Handle, sync::oneshot, time::sleep};
 
 use crate::{fronts::Fronts, route::Route};
 
-/// How long a bundle's first upload waits for company. The front does not make it wait again.
-const LINGER: Duration = Duration::from_millis(20);
+/// The least that a bundle's first upload waits for company. The front does not make it wait again.
+const LINGER: Duration = Duration::from_millis(12);
 /// A bundle costs the servers about as much as ten check-ins, however little it holds. So one that is still thin waits on
 /// until it should hold this many, which also gives each upload a larger crowd to be shuffled with.
 const WORTHWHILE_UPLOADS: u32 = 100;
@@ -144,7 +144,7 @@ mod tests {
 
     #[test]
     fn only_a_thin_bundle_waits_longer_and_not_for_long() {
-        let extra_ms = [1, 40, 80, 100, 1000].map(|gathered| extra_linger(gathered).map(|it| it.as_millis()));
-        assert_eq!(extra_ms, [Some(25), Some(25), Some(5), None, None]);
+        let extra_ms = [1, 20, 60, 100, 1000].map(|gathered| extra_linger(gathered).map(|it| it.as_millis()));
+        assert_eq!(extra_ms, [Some(33), Some(33), Some(8), None, None]);
     }
 }
