@@ -10,7 +10,6 @@ use bytes::Bytes;
 use enclave_host::{Checkpoint, ShardState};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use protocol::{GroupId, Hash, PublicKey, Slot, decode, encode};
-use tokio::time::Instant;
 
 use super::{
     files::{Kind, Label, Part, Root, RootName},
@@ -62,22 +61,13 @@ pub(super) async fn load(stores: Stores<'_>, build: &Arc<Build>, root: &Root) ->
     Ok(ShardState::load(&build.enclave, root.encode(), decode(&packed)?).await?)
 }
 
-/// Shows that state the day's ids, so that it can count. Until the count is due, that takes one chunk at a time.
-pub(super) async fn index(turn: &Turn, state: &ShardState, root: &Root) -> Result<(), Setback> {
+/// Shows that state the day's ids, so that it can count.
+pub(super) async fn index(stores: Stores<'_>, state: &ShardState, root: &Root) -> Result<(), Setback> {
     let index = |part: Part| async move {
-        let Kind::Ids(name) = part.kind else { return Ok::<_, Setback>(()) };
-        let began = Instant::now();
-        state.index(name, fetch(turn.stores(), root, part).await?).await?;
-        turn.rest_after(began).await;
-        Ok(())
+        let Kind::Ids(name) = part.kind else { return Ok(()) };
+        Ok(state.index(name, fetch(stores, root, part).await?).await?)
     };
-    let mut parts = root.parts.clone().into_iter();
-    while !turn.is_due()
-        && let Some(part) = parts.next()
-    {
-        index(part).await?;
-    }
-    stream::iter(parts).map(index).buffer_unordered(AT_ONCE).try_collect().await
+    stream::iter(root.parts.clone()).map(index).buffer_unordered(AT_ONCE).try_collect().await
 }
 
 async fn fetch(stores: Stores<'_>, root: &Root, part: Part) -> Result<Bytes, Setback> {

@@ -6,7 +6,7 @@ use aggregator::{Request, api::SealingKeyId};
 use enclave_host::ShardState;
 use protocol::{Hash, PublicKey};
 use segment::{Digest, Section};
-use tokio::{task::spawn_blocking, time::Instant};
+use tokio::task::spawn_blocking;
 
 use super::{
     agenda::Count,
@@ -30,7 +30,6 @@ pub(super) struct Tally<'a> {
     waiting: Vec<Section>,
     waiting_bytes: usize,
     unspilled_bytes: usize,
-    rested_at: Instant,
     first_uses: BTreeMap<PublicKey, u64>,
     digests: Vec<Digest>,
 }
@@ -55,7 +54,7 @@ impl<'a> Tally<'a> {
         let state = match &root {
             Some(root) => {
                 let state = checkpoints::load(turn.stores(), build, root).await?;
-                checkpoints::index(turn, &state, root).await?;
+                checkpoints::index(turn.stores(), &state, root).await?;
                 state
             }
             None => ShardState::empty(&build.enclave).await?,
@@ -69,7 +68,6 @@ impl<'a> Tally<'a> {
             waiting: Vec::new(),
             waiting_bytes: 0,
             unspilled_bytes: 0,
-            rested_at: Instant::now(),
             first_uses: BTreeMap::new(),
             digests: Vec::new(),
         })
@@ -80,8 +78,6 @@ impl<'a> Tally<'a> {
         self.waiting.push(section);
         if self.waiting_bytes >= REQUEST_BYTES {
             self.count_waiting().await?;
-            self.turn.rest_after(self.rested_at).await;
-            self.rested_at = Instant::now();
         }
         if self.unspilled_bytes >= SPILL_BYTES {
             self.unspilled_bytes = 0;

@@ -19,7 +19,7 @@ use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, Slot};
 use segment::NodeId;
 use tokio::{
     task::JoinHandle,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 use super::{
@@ -278,14 +278,6 @@ impl Turn {
     /// Lets the next in rank begin, without calling that a failure.
     pub fn stand_aside(&self) {
         *lock(&self.progress) = Progress::Waiting;
-    }
-
-    /// Rests for as long as the step that `began` then has taken, unless the task is due. So work that nobody waits for takes
-    /// at most half a core, and less on a busy machine. See `journal/the-end-of-a-slot.md`.
-    pub async fn rest_after(&self, began: Instant) {
-        if !self.is_due() {
-            _ = timeout(began.elapsed(), self.until_due()).await;
-        }
     }
 
     /// Whether the task may log its result yet.
