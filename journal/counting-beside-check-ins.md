@@ -18,7 +18,7 @@ The price is a second version, which the taint check does not run on a processor
 
 ## Who goes first
 
-Nobody waits for a count, so a large request to count runs on a thread with a niceness of 10. It takes any idle core, and a tenth of a contended one.
+Nobody waits for a count, so a large request to count ran on a thread with a niceness of 10, from `faf1c030` on. It took any idle core, and a tenth of a contended one.
 
 | Option | Verdict |
 |---|---|
@@ -27,3 +27,4 @@ Nobody waits for a count, so a large request to count runs on a thread with a ni
 | Lower the lane's own thread | It could never be raised again, and the next request on that lane may open uploads |
 
 **Its gain is not shown.** [The one pair that we ran](ten-thousand-a-second.md) gave a p99 of 246 ms with it and 283 without, and another stall dominated both.
+[Two more runs without it](the-end-of-a-slot.md) showed none either, so we removed it.

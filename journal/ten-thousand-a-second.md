@@ -36,7 +36,7 @@ These are three runs of each in turn, of `tally bench --mode direct --rate 5000`
 | `37edc80f` | 86, 86, 114 | 0, 0, 131 | 404, 461, 442 | 181, 205, 196 | 97, 112, 104 | 55, 61, 58 | 29, 34, 34 | 30, 35, 36 |
 
 One whole trial of the headline, at 7,000 a second, gave a p99 of 143 ms, with 0.06% refused. **Its first eight seconds with refusals were each at a multiple of ten, or the second after**, which is when a slot ends and the last but one is counted.
-Short trials show the same with no ids loaded, and so did the older build. That stall, and not the CPU, is now what limits the rate. It is the next thing to trace.
+Short trials show the same with no ids loaded, and so did the older build. That stall, and not the CPU, is now what limits the rate. [We traced it afterwards](the-end-of-a-slot.md), and it is the CPU after all.
 
 ## The distance from the roofline
 

@@ -17,15 +17,10 @@ use bytes::Bytes;
 use protocol::encode;
 
 use crate::{
-    Enclave, Host, Request,
+    Enclave, Host,
     api::{Ask, Refusal, Reply},
     seal::parse,
 };
-
-/// A shorter request takes no longer than the kernel lets any thread run.
-const BULK_BYTES: usize = 128 << 10;
-/// On a core that is contended, that leaves a thread a tenth.
-const BACKGROUND_NICENESS: i32 = 10;
 
 /// Runs an enclave until its host hangs up.
 pub fn serve(hardware: Hardware, socket: UnixStream) -> io::Result<()> {
@@ -85,11 +80,7 @@ struct Lane {
 impl Lane {
     fn run(mut self, enclave: &Enclave) -> io::Result<()> {
         while let Ok(message) = self.messages.recv() {
-            let answer = parse(&message).and_then(|request| {
-                let can_wait = matches!(request, Request::CountSections(..)) && message.len() >= BULK_BYTES;
-                let answer = || enclave.answer(request, &mut self);
-                if can_wait { in_the_background(answer)? } else { answer() }
-            });
+            let answer = parse(&message).and_then(|request| enclave.answer(request, &mut self));
             self.reply(&Reply::Done(answer))?;
         }
         Ok(())
@@ -101,35 +92,10 @@ impl Lane {
     }
 }
 
-/// Phones wait for their receipts, and nobody waits for an hour's count. A thread can never raise its priority again, so this
-/// takes a new one.
-fn in_the_background<T: Send>(work: impl FnOnce() -> T + Send) -> Result<T, Refusal> {
-    thread::scope(|scope| {
-        let thread = thread::Builder::new().spawn_scoped(scope, || {
-            _ = rustix::process::nice(BACKGROUND_NICENESS);
-            work()
-        });
-        Ok(thread.map_err(Refusal::because)?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-    })
-}
-
 impl Host for Lane {
     fn ask_encoded(&mut self, ask: Ask) -> Result<Bytes, Refusal> {
         self.reply(&Reply::Ask(ask)).map_err(Refusal::because)?;
         // A message is never empty, so each answer has a byte in front.
         Ok(self.messages.recv().map_err(Refusal::because)?.slice(1..))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn work_in_the_background_leaves_its_lane_as_urgent_as_before() {
-        let niceness = || rustix::process::getpriority_process(None).unwrap();
-        let before = niceness();
-        assert_eq!(in_the_background(niceness), Ok((before + BACKGROUND_NICENESS).min(19)));
-        assert_eq!(niceness(), before);
     }
 }
