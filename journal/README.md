@@ -164,6 +164,7 @@ Where a later decision replaced part of a page, this index says so.
 ## The cost of a check-in
 - [The bars, as they stood when Raft was deleted](the-bars-on-raft.md)
 - [Ten thousand a second on four cores](ten-thousand-a-second.md)
+- [The end of a slot](the-end-of-a-slot.md)
 - [RSA in vector lanes](rsa-in-lanes.md)
 - [ML-KEM for a round's handshakes at once](ml-kem-in-lanes.md)
 - [Where the fixed costs go](fixed-costs.md)
