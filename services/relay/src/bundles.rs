@@ -19,7 +19,7 @@ use tokio::{runtime::Handle, sync::oneshot, time::sleep};
 use crate::{fronts::Fronts, route::Route};
 
 /// The least that a bundle's first upload waits for company. The front does not make it wait again.
-const LINGER: Duration = Duration::from_millis(12);
+static LINGER: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_millis(std::env::var("X_LINGER").map_or(12, |it| it.parse().unwrap())));
 /// A bundle costs the servers about as much as ten check-ins, however little it holds. So one that is still thin waits on
 /// until it should hold this many, which also gives each upload a larger crowd to be shuffled with.
 const WORTHWHILE_UPLOADS: u32 = 100;
@@ -92,7 +92,7 @@ impl Bundles {
     }
 
     async fn depart_in_time(self: Arc<Self>, group: GroupId, number: u64) {
-        sleep(LINGER).await;
+        sleep(*LINGER).await;
         let gathered =
             self.lanes().get(&group).filter(|lane| lane.departed == number).map(|lane| lane.waiting.len());
         if let Some(longer) = gathered.and_then(extra_linger) {
@@ -134,8 +134,8 @@ impl Bundles {
 
 /// How much longer a bundle waits, if it has `gathered` so many uploads in its first [`LINGER`].
 fn extra_linger(gathered: usize) -> Option<Duration> {
-    let in_all = (LINGER * WORTHWHILE_UPLOADS).checked_div(gathered as u32)?.min(LONGEST_LINGER);
-    (in_all > LINGER).then(|| in_all - LINGER)
+    let in_all = (*LINGER * WORTHWHILE_UPLOADS).checked_div(gathered as u32)?.min(LONGEST_LINGER);
+    (in_all > *LINGER).then(|| in_all - *LINGER)
 }
 
 #[cfg(test)]

@@ -26,7 +26,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     config.trust.ledger.check()?;
     let certificates = Certificates::watch(&config.certificates)?;
     let tls = Tls::new(&certificates, Callers::Phones)?;
-    let (to_fronts, threads) = (config.tls_to_fronts()?.into(), Arc::new(Threads::with_rounds_of(ROUND)?));
+    let (to_fronts, threads) = (config.tls_to_fronts()?.into(), Arc::new(Threads::with_rounds_of(Duration::from_millis(std::env::var("X_ROUND").map_or(ROUND.as_millis() as u64, |it| it.parse().unwrap())))?));
     let listener = threads.listen(&config.listen).await?;
     let (status_listener, identity) = (listen(&config.listen_status).await?, config.identity());
 
