@@ -17,7 +17,10 @@ fn a_region_is_lost_and_returns_empty_and_every_check_in_is_counted_once() {
         fault = [{ at_s = 3, action = "wipe-disk", role = "site", site = 2, for_s = 20 }]
     "#;
     let run = Run::of(&format!("{SMALL}{workload}"), "--fronts 3");
-    assert_eq!(run.victims(), [["aggregator-0-2", "front-2", "ledger-2", "relay-2", "witness-2"]]);
+    assert_eq!(
+        run.victims(),
+        [["aggregator-0-2", "front-2", "issuer-2", "ledger-2", "relay-2", "witness-2"]]
+    );
     let undone = run.events.iter().find_map(|it| if let Event::Undone(it) = it { Some(it) } else { None });
     let away = undone.map(|it| it.began_ms..it.at_ms).unwrap();
     let saved_meanwhile = |event: &Event| matches!(event, Event::Attempt(it) if it.answer == Answer::Saved && away.start < it.sent_ms && it.done_ms < away.end);
