@@ -56,6 +56,7 @@ lint:
 	$(ASIDE) cargo clippy --locked --package fuzz --features libfuzzer -- --cfg fuzzing -D warnings
 	$(ASIDE) tools/install lint
 	tools/check-layers
+	tools/check-docs
 	tools/lint/run
 	cargo deny --locked check licenses bans sources
 

@@ -29,10 +29,17 @@ Such a region was given the fleet's share that answered. But its check-ins are i
 The noise of every listed region is in that difference, so with 40 regions a new one needs some thousands of phones for a narrow share (reckoned).
 
 ## AN96. Two columns beyond their ranges
-This one stays, as a limit. A question tests a column only against constants. Finitely many of those leave one unbounded interval at each end, and two values in it pass the same tests, whichever is greater. So no question that phones in the field can read compares them.
+We first kept this one, as a limit. A question tested a column only against constants. Finitely many of those leave one unbounded interval at each end, and two values in it pass the same tests, whichever is greater. So no question that phones in the field can read compares them.
 
-| Way out | Why not |
+| Way out | Why we turned it down |
 |---|---|
 | A new expression that compares two columns | Every phone in the field would skip a job that it answers rightly today, since those SDKs keep no value beyond its range |
 | That expression in the job's notes, which old phones ignore | Phones would count by something other than the question, which is what auditors read and what consent to domains is checked against |
 | NULL where the table cannot tell | The row is then missing from both `a > b` and `a <= b`, which is no more right |
+| Refuse the comparison | The form that a refusal could name, `a - b > 0`, takes both nearer ends. It is wrong even when one column is in range, where the table was right |
+
+**New jobs now take the first way,** since that objection had lapsed: rolls measure who skips a job, and rates per phone already need the same edition. The question gains `less`, which the compiler uses where a comparison sees a declared integer as it is, and its other side also depends on the row. `=` is two of them. It needs no table, so `ms > timeout` is accepted however large the ranges are.
+Earlier SDKs skip such a job, and its releases say what share answered. They still answer `a - b > 0`.
+
+What must still be a table, such as `IS DISTINCT FROM` or a comparison inside `ABS`, is refused unless the table has a step at every number that matters. That also covers two cases that were wrong with one column: over 15 constants beyond an end, and a table too large to be widened.
+A logged job keeps its table and its note, and creating it again finds it. The test against SQLite used to put only one small column of a row beyond its range. It now puts any of them there.

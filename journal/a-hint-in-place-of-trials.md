@@ -1,8 +1,8 @@
 # A hint in place of trials (PH8, PH30, PH52)
 
 ## The problem
-After a 409, a phone sent a request from each other secret of its device, to find the one that the account had made. Unless the app named its accounts, [an honest issuer was so sent Alice's request with Bob's credential](bug-ph30-a-409-links-two-accounts.md), and one that lied could list a device's accounts.
-A request that was refused was also [sent again for the next account](bug-ph51-what-format-4-left-open.md), named or not.
+After a 409, a phone sent a request from each other secret of its device, to find the one that the account had made. Unless the app named its accounts, [an honest issuer was so sent Alice's request with Bob's credential](bugs/ph30-a-409-links-two-accounts.md), and one that lied could list a device's accounts.
+A request that was refused was also [sent again for the next account](bugs/ph51-what-format-4-left-open.md), named or not.
 
 ## The options
 Only the last was built.
@@ -37,7 +37,7 @@ A phone that is not told the account sees just the same when Alice herself has r
 ## What an independent test of this found
 **PH70.** An app that began to name its account could not recover an earlier token, since it held the hint only against named requests. It now tries the plain ones too (`ph70_` in `phone`). A guess can so be tested against a request that was made without a name, until its run ends.
 The wait for a token that an earlier issuer signed follows an opt-out, a restore and a lost state too, and not only a reinstall. After those three, uploads are empty for 28 days anyway.
-We first kept that wait, and [later ended it](bug-ph70-a-token-of-the-earlier-issuer.md).
+We first kept that wait, and [later ended it](bugs/ph70-a-token-of-the-earlier-issuer.md).
 
 **PH71.** With no names, one lost answer is enough for an honest issuer to get Alice's request from Bob. To draw a new request for each try, and find the signed one by its hint, would end that. But in an outage of the issuer, three days of tries would push the signed secret out of the vault, and a shared run has no time for the second request. We did not build it. `known_issue_ph71_` shows it.
 

@@ -69,7 +69,7 @@ the name of its register was like it: the judge caught that in one campaign, and
 ## What the first campaigns found
 Several thousand seeds were played while the simulator was being built. None showed a wrong answer, or an unexcused loss.
 
-- Three stalls in recovery, which [have their own page](a-cut-that-moves.md).
+- Three stalls in recovery, which [have their own page](retired/a-cut-that-moves.md).
 - A gap in the judge. When a group loses every disk, its next key may be offered only from the following slot, and the slot between is truthfully
   "not collected". The judge did not know that this settles the fate of the uploads that were sealed for it, and said that it had too little evidence.
 - Mistakes in the simulator's own checks after a lost majority. It held a read to receipts that a reported loss had voided, and it failed a short run
@@ -84,8 +84,8 @@ They were played at `3c3d74f`, in about eight minutes on 96 cores. 9,996 passed.
 | Seed | What happened | What was done |
 |---|---|---|
 | 3793 | A replica went on saying that it lacked keys, after it had stopped needing them | Mended |
-| 8704 | A failed sync left a record in the page cache alone. The replica restarted and built on it, and found a hole in its log after a later power cut | Mended: [see here](a-failed-sync-and-the-page-cache.md) |
-| 7918 | Every disk was wiped on hosts whose clocks were behind. An old disk then won a cold start, and the loss was taken for one already reported | Mended [in the aggregator](one-rollback-costs-slots-once.md#what-it-relies-on). The replica scenario's own state machine has no ledger to consult, so it can still fail this way |
+| 8704 | A failed sync left a record in the page cache alone. The replica restarted and built on it, and found a hole in its log after a later power cut | Mended: [see here](retired/a-failed-sync-and-the-page-cache.md) |
+| 7918 | Every disk was wiped on hosts whose clocks were behind. An old disk then won a cold start, and the loss was taken for one already reported | Mended [in the aggregator](retired/one-rollback-costs-slots-once.md#what-it-relies-on). The replica scenario's own state machine has no ledger to consult, so it can still fail this way |
 | 6238 | Two disks were wiped and the third was old, while one wiped machine was cut off. The other two started from the old disk and reported nothing | Open. No disk that answered knew of the lost commands, so `replica` alone cannot see this. An aggregator relies on its watermarks here, but the scenario still demands a report |
 
 Seeds play differently after any change to the code, so `make simulate` may still end with one or two failures of these last two kinds.

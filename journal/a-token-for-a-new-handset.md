@@ -2,7 +2,7 @@
 
 ## The problem
 A user who changed handsets made no upload for up to 31 days, since the old one had fetched the account's tokens. In a model with guessed rates, that cost jobs by `event_date` 1.05% of all events, which was the largest loss on phones.
-We had argued that [no fix exists](bug-kd11-what-a-phone-cannot-keep.md#why-four-of-them-have-no-fix), because the issuer cannot tell a new handset from a second one. The account service can.
+We had argued that [no fix exists](bugs/kd11-what-a-phone-cannot-keep.md#why-four-of-them-have-no-fix), because the issuer cannot tell a new handset from a second one. The account service can.
 
 ## The options
 The first ran against the unchanged issuer, and the last was built.
@@ -22,5 +22,5 @@ Each line has its own salt. With one for both, an account would know it before i
 An account can upload twice a day until those runs end, so it is the operator's choice. A second replacement within that time waits, as every one did. Phones do not change, so those of earlier releases gain too.
 
 ## A synced vault
-An app's own `Vault` that is synced can put one token on two devices, and [neither can tell](bug-kd11-what-a-phone-cannot-keep.md#why-four-of-them-have-no-fix). We looked for a fix again and found none, but there is a bound, which `a_synced_vault_` in `phone` tests over 64 days.
+An app's own `Vault` that is synced can put one token on two devices, and [neither can tell](bugs/kd11-what-a-phone-cannot-keep.md#why-four-of-them-have-no-fix). We looked for a fix again and found none, but there is a bound, which `a_synced_vault_` in `phone` tests over 64 days.
 If each device sees the other's last write, no token is spent twice. If the vault is copied once, it happens only until the copied secrets' runs end. A new handset now takes the spare line, and so never asks for a copied secret's token.

@@ -8,7 +8,7 @@ found 259 combinations of a stolen token and a request that were answered and sh
 
 ## What we do
 Each role has a token, derived from the operator's by HMAC. Each internal route names the roles that it admits
-(`transport/src/roles.rs`), and the ledger also checks what is written (`ledger/src/permissions.rs`).
+(`transport/src/roles.rs`), and the ledger also checks what is written (`ledger/src/api/permissions.rs`).
 
 Two things would have undone a plain list of tokens.
 
@@ -33,7 +33,7 @@ These were weighed on paper.
 - A token belongs to a role and not to a machine. One aggregator's host can log a `close` for another group's key, and can replay to
   other aggregators what the operator, the ledger and the fronts sent it.
 - A front still does harm within its role. It can drop uploads, read releases, publish builds and models, and create and retire jobs.
-  It can [no longer](bug-k1-any-watermark-was-believed.md) lose slots with a false watermark.
+  It can [no longer](bugs/k1-any-watermark-was-believed.md) lose slots with a false watermark.
 
 ## Later: rotation
 At first tokens could not be changed without making every configuration again. A server now keeps a set of hashes, so it can accept two

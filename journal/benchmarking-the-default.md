@@ -40,7 +40,7 @@ flattered them. The floor is now a sum of parts that no design avoids, each time
 
 - **Fronts.** The aggregators spent 127.0, 124.6 and 125.5 µs on a check-in behind twelve fronts, and 121.9, 119.3 and 113.3 behind one, in turn. All servers together spent 279 to 283, and 240 to 258.
 - **8,000 a second.** The simulator took 1,221 µs for each check-in and the servers 385. It began check-ins 6 ms late at the p99.
-- **Slow disks.** The longest gaps were 180, 2,341 and 2,089 ms, and the p99s 438, 12,026 and 15,385. So [what held at 900 a second](slow-disks.md) does not hold at 3,000.
+- **Slow disks.** The longest gaps were 180, 2,341 and 2,089 ms, and the p99s 438, 12,026 and 15,385. So [what held at 900 a second](retired/slow-disks.md) does not hold at 3,000.
   253,732 attempts failed as unreachable. We suspect the relay's refusal of views while many uploads wait, and have not traced it.
 - **The retry storm.** 601,575 attempts failed as unreachable and 65,236 as unanswered. The simulator held retries back by 5,149 ms at the p99, so the storm was smaller than the bar asks for.
 - **100 jobs.** The five pairs cost 171 and 188, 193 and 194, 192 and 194, 170 and 191, and 169 and 181 µs. The bar's rate of 10,000 a second was a third of the capacity when it

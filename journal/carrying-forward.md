@@ -49,7 +49,7 @@ A check-in was due at a random moment of the next day. A phone that was woken on
 
 Phones that were woken once or twice a day, at each of the 24 hours, now check in on all 319 days after their first. A phone that dozes for long checks in earlier in the day than it did, which we did not measure.
 
-That left the one day in 16 on which such a phone fetches a token, which [has a page of its own](bug-s10-one-run-a-day.md).
+That left the one day in 16 on which such a phone fetches a token, which [has a page of its own](bugs/s10-one-run-a-day.md).
 
 ## Rows beyond 1,000
 Of 1,500 rows, 500 went with no error. The bound is what the fixed time for counting and the padded file can hold (P7), so raising it would slow every phone and only move the loss.

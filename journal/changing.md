@@ -46,7 +46,7 @@ Both were found by wiping all three of the ledger's disks in the middle of a dra
 
 The same run showed a loss that has nothing to do with changes, and is there without them: after a power cut has emptied
 the fronts' copies, wiping every ledger disk lost releases that were out. Fronts now keep those, and the directory,
-[on their disks](refilling-the-ledger.md).
+[on their disks](retired/refilling-the-ledger.md).
 
 ## Measured
 Development builds, on a 32-core machine with a load average of 40 to 60 from other work, so the times are rough.

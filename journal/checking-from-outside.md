@@ -17,7 +17,7 @@ Only the chosen option was built, except where a result is given.
 
 ## What it found
 **No wrong number.** The phone matched the vectors at its first run, tokens and Oblivious HTTP included, and real servers
-saved its first uploads. [earlier-fault-runs.md](earlier-fault-runs.md) has the runs. The first findings were all in the documents:
+saved its first uploads. [earlier-fault-runs.md](retired/earlier-fault-runs.md) has the runs. The first findings were all in the documents:
 
 - The README said that anyone can send uploads, and that who uploaded when is outside the model, after tokens and the relay had come.
 - The API's description sent auditors to `protocol.md` for `/log/`, of which it said nothing.

@@ -43,6 +43,6 @@ bookmark is news.
 
 A forged bookmark makes a group report slots lost, which the operator can do anyway by logging a `close`.
 
-**Left open then**, and taken up in [rollback-detection.md](rollback-detection.md), where a bookmark is called a watermark. A rollback of every disk that held an upload, to after the last `close`, goes unseen if no front that
+**Left open then**, and taken up in [rollback-detection.md](retired/rollback-detection.md), where a bookmark is called a watermark. A rollback of every disk that held an upload, to after the last `close`, goes unseen if no front that
 holds a later bookmark reaches the group before its close is logged: all of them were restarted too, or stay cut off.
 The slot is then released short.

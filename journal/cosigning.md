@@ -47,6 +47,6 @@ average over 100 on 32 cores), one run each. These show proportions, and are no 
 
 ## Limits
 - So losing the witness with the fastest clock can stall the ledger for as long as honest clocks differ.
-- A rolled-back ledger stays shut unless a witness or a group holds its missing entries: see [refilling it](refilling-the-ledger.md).
+- A rolled-back ledger stays shut unless a witness or a group holds its missing entries: see [refilling it](retired/refilling-the-ledger.md).
 - A blob is at most 64 MiB, and only holders of a token can store any, but nothing caps their sum. They are
-  [on disk](blobs-on-disk.md).
+  [on disk](retired/blobs-on-disk.md).

@@ -4,7 +4,7 @@
 
 ## The problem
 [A row is whole only if it allows for the phones that did not answer](phones-that-do-not-answer.md). `coverage` was the only count of them, and it was not made for that. It is daily, it counts newer apps with older ones, and wiped phones return to its next term though not to a long job.
-The front guessed across each gap, and [five bugs](bug-an70-an75-what-the-census-cannot-tell.md) followed. `coverage` has all sixteen counters.
+The front guessed across each gap, and [five bugs](bugs/an70-an75-what-the-census-cannot-tell.md) followed. `coverage` has all sixteen counters.
 
 ## Options
 Only the last was built. The others' figures are reckoned.

@@ -216,7 +216,7 @@ generators had CPU to spare, and latency runs from when a check-in was due, so a
 ### From 1 to 8 groups
 
 There were eight sets of machines. Each had three aggregators on machines of their own, its own fronts, and a generator of 8 cores.
-A group of three whole cores holds [165,000/s](relieving-the-leader.md#timing-them), and we could not offer eight times that. So **each aggregator was held
+A group of three whole cores holds [165,000/s](retired/relieving-the-leader.md#timing-them), and we could not offer eight times that. So **each aggregator was held
 to part of a core**. The rules were written down before the trials:
 
 - A rate **holds** if a trial of 15 s has a p99 of at most 100 ms and the right totals. A refused check-in counts as 5 s.

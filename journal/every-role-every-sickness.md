@@ -19,12 +19,12 @@ Check-ins went on in every case. The status did not do as well.
 
 **Cost.** The status fails for up to a second longer after a keeper returns.
 
-**Tests.** `sicknesses::rc4_*` and `sicknesses::dl5_*` in `commands`. DL16 [was mended earlier](bug-ed12-a-relay-on-a-slow-line.md), and now has `sick_fronts::dl16_*`.
+**Tests.** `sicknesses::rc4_*` and `sicknesses::dl5_*` in `commands`. DL16 [was mended earlier](bugs/ed12-a-relay-on-a-slow-line.md), and now has `sick_fronts::dl16_*`.
 
 ## What it does not show
 - An old release runs on today's files, and so stops or is refused at once. `make upgrade-test` mixes releases that work.
 - Lone keepers are tried only with nodes.
-- While the first front was frozen, a command waited a minute for it. [That was mended later](bug-fr1-a-command-waited-out-a-frozen-front.md).
+- While the first front was frozen, a command waited a minute for it. [That was mended later](bugs/fr1-a-command-waited-out-a-frozen-front.md).
 
 ## Outages on nodes
 `make outages` now plays its faults on nodes too. Two causes were not named first there. With two witnesses down, the status began with the nodes that waited for them. A node's full disk came last, since a node does not exit as a replica does. Both now come first.

@@ -1,6 +1,6 @@
 # Breaking the system at random
 
-The figures are in [earlier-fault-runs.md](earlier-fault-runs.md). This is how they were got, and what went wrong.
+The figures are in [earlier-fault-runs.md](retired/earlier-fault-runs.md). This is how they were got, and what went wrong.
 
 ## A pass was not enough
 An early run gave no receipt for 38 s, and passed: refusing is never wrong. So a run can now demand recovery too.
@@ -51,7 +51,7 @@ with and without the proxies' own threads. Without, the longest stall was 71 s, 
 beginning was real, though. A leader wiped while only two replicas vote stops the group until it is running again.
 
 **A ledger rolled back whole**, in 3 of 16 seeds. It had passed a fixed schedule; other faults around it found both of its
-[known limits](refilling-the-ledger.md). Witnesses now keep the entries, and fronts the blobs.
+[known limits](retired/refilling-the-ledger.md). Witnesses now keep the entries, and fronts the blobs.
 
 ## False alarms
 - Some phones reported `fork` where we expected `unwitnessed`. They were ahead of the forged history, so they could prove it.

@@ -24,7 +24,7 @@ The cost is that a token cannot be revoked before it expires.
 The front checks tokens with `jsonwebtoken`, which can use the AWS-LC that we already link. The browser runs the flow with `oauth4webapi`.
 It could have redeemed its code at the provider directly, but then the console's content security policy would have to name other hosts, and
 providers that demand a client secret would not work. So the front redeems the code. It builds that request itself from three fields, because a plain
-proxy that added the secret would let a stranger ask for any grant. Strangers could keep people out that way, so the browser [now redeems its own code](bug-x15c-many-strangers-filled-the-queue-for-sign-in.md).
+proxy that added the secret would let a stranger ask for any grant. Strangers could keep people out that way, so the browser [now redeems its own code](bugs/x15c-many-strangers-filled-the-queue-for-sign-in.md).
 
 An owner's name goes into a public log for good. So `name_claim` has no default, and the manual says why.
 

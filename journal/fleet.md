@@ -39,4 +39,4 @@ do, and about 1 KB for each phone that has woken. A history takes 350 bytes an u
   releases that passed for whole. That led to [bookmarks](closes-and-loss.md), with which they are reported lost. Put
   back 10 s, past a `close`, they reported 8 releases lost and none wrong.
 - All three ledger replicas put back 6 s: the ledger signed nothing again, so no release ever came and the run failed on
-  that. It now [refills itself](refilling-the-ledger.md).
+  that. It now [refills itself](retired/refilling-the-ledger.md).

@@ -1,6 +1,6 @@
 # Judging a run from outside
 
-The checks are listed in [docs/promises.md](../docs/promises.md). This is why they are as they are. All timings are
+The checks are listed in [the checker's reference](../lab/checker/README.md). This is why they are as they are. All timings are
 from a shared 32-core machine with load averages of 20 to 130, so they are rough.
 
 ## Uploads that nobody can vouch for

@@ -2,7 +2,7 @@
 
 ## The problem
 Each of 280 phones recorded scans of 40 ms and 7,300 ms, in a column that ends at 5,000. The release said −7 ± 34 slow scans. A row lost any value that its schema did not allow, so the worse a regression was, the better it looked.
-We had called that [no bug](bug-kd11-what-a-phone-cannot-keep.md), since NULL then counts as it does in SQL. But nobody who reads the release can know that it was NULL.
+We had called that [no bug](bugs/kd11-what-a-phone-cannot-keep.md), since NULL then counts as it does in SQL. But nobody who reads the release can know that it was NULL.
 
 ## The options
 In the first round, only the last was built.

@@ -2,7 +2,7 @@
 
 ## The problem
 A small cohort's estimate is its narrow total, times a ratio that it borrows from the others. Its interval borrowed too, so it held 95% of the time over all cohorts, and nearly never in the one that was
-unlike them: [AN5](bug-an5-a-wave-fell-outside-its-interval.md). A wave is such a cohort. Of a cohort's own numbers, only the wide total says how far above the narrow one the truth is.
+unlike them: [AN5](bugs/an5-a-wave-fell-outside-its-interval.md). A wave is such a cohort. Of a cohort's own numbers, only the wide total says how far above the narrow one the truth is.
 
 ## Options
 | Option | Verdict |

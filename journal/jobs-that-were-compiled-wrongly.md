@@ -1,6 +1,6 @@
 # Jobs that were compiled wrongly
 
-`0a02a54c` [misread some SQL](bug-cn6-sql-that-meant-something-else.md), and [dropped `COALESCE`](bug-cn2-coalesce-on-aggregates-was-dropped.md). Such jobs are in logs for good, and may renew themselves. The log has their questions, and not their SQL.
+`0a02a54c` [misread some SQL](bugs/cn6-sql-that-meant-something-else.md), and [dropped `COALESCE`](bugs/cn2-coalesce-on-aggregates-was-dropped.md). Such jobs are in logs for good, and may renew themselves. The log has their questions, and not their SQL.
 
 | Option | Why not |
 |---|---|

@@ -50,7 +50,7 @@ Each was settled by the stronger statement, if the code keeps it.
 
 | | Subject | What holds |
 |---|---|---|
-| 1 | Revoking with two witnesses down | The stronger: [it takes effect](bug-rs6-kd8-revocations-waited-for-the-log.md). Other changes wait |
+| 1 | Revoking with two witnesses down | The stronger: [it takes effect](bugs/rs6-kd8-revocations-waited-for-the-log.md). Other changes wait |
 | 2 | Probes and the gateway | The stronger: `sending::both_ways` demands both answers |
 | 3 | Phones that run once a day | The stronger: they check in daily (`ph32_`). Tokens outlast a reinstall only with a vault, since nothing else survives it |
 | 4 | The configuration's format | 2 |
@@ -60,7 +60,7 @@ Each was settled by the stronger statement, if the code keeps it.
 | 8 | An upload to a retired build | The stronger: a phone keeps it until it has a verdict. Its loss was the bug JO3 |
 | 9 | A relay's token | It has none. `relay_tokens` is read only so that old files open |
 | 10 | Restarts in an upgrade | The stronger: one at a time. Only from 0.1, whose ledger ran Raft, do the ledger's replicas restart together |
-| 11 | One size signed twice | P4 stays as it is. The exception is the open bug [JN11](bug-jn11-one-size-signed-twice.md) |
+| 11 | One size signed twice | P4 stays as it is. The exception is the open bug [JN11](bugs/jn11-one-size-signed-twice.md) |
 | 12 | `saved` on nodes | The stronger, for every phone that keeps the protocol. A token's second, different upload may be told `saved` and not count, which **breaks B1 as it is worded** |
 | 13 | Who runs `store` and `segment` | The ledger and nodes |
 

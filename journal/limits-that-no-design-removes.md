@@ -49,5 +49,5 @@ knows whose uploads arrive. The operator could also name the next run's key in o
 - [Weights](weights.md): why the operator cannot steer a phone.
 - [Post-quantum uploads](post-quantum-uploads.md): what is hybrid, and what is classical.
 - [Witnesses' restarts](witness-restarts.md): how three that forget allow a fork.
-- [Refilling the ledger](refilling-the-ledger.md): why a release is never drawn again.
+- [Refilling the ledger](retired/refilling-the-ledger.md): why a release is never drawn again.
 - [Old disks](old-disks-go-stale.md): what erasing a key gains.

@@ -3,7 +3,7 @@
 ## The problem
 
 A release counts the uploads of its hours, so an outage moves its counts, and the recovery looks like a wave of scams. Version 0.1 tried to recognise outages
-from the number of uploads in each hour. Twenty-one bug pages, [H1](bug-h1-an-outage-looked-like-a-wave.md) to [H1u](bug-h1u-an-evening-outage-lowered-whole-days.md), and a thousand
+from the number of uploads in each hour. Twenty-one bug pages, [H1](bugs/h1-an-outage-looked-like-a-wave.md) to [H1u](bugs/h1u-an-evening-outage-lowered-whole-days.md), and a thousand
 lines of rules later, two cases had no fix: a busy day marked all later days (H1j), and a daily outage became the norm (H1q). The log of a fleet that has shrunk is the log of a fleet that is
 cut off. And a mark only said "do not compare", without a number that could be compared.
 

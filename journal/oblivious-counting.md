@@ -96,5 +96,5 @@ The host withheld much processor time during the second and third runs *after*, 
 from 131 to 185 µs, and the aggregators' share of the total fell from 36% to 35%. So we believe the first pair's 1.05 more than the last pair's 1.31, but did not
 run it again.
 
-The pause is that of counting alone, and has since been [bounded and measured whole](bounding-the-pause.md). The scratch
+The pause is that of counting alone, and has since been [bounded and measured whole](retired/bounding-the-pause.md). The scratch
 file stayed in the page cache, apart from its syncs; a slow disk has not been measured.

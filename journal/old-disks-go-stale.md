@@ -9,7 +9,7 @@ only afterwards asked whether it might count them.
 **A secret is erased by time alone**, 24 hours after its key's last slot, which is when phones stop resending. Releases need only the counts. Before, "has a secret" also meant
 "is still of interest"; those are now two fields. The erasure asks for a snapshot, so that the secret leaves the disk too.
 
-**Nothing is opened without a fresh time.** The group already logged a nonce at each cold start, and [waited to read it back](rollback-detection.md) before it counted. We moved that wait in front of opening.
+**Nothing is opened without a fresh time.** The group already logged a nonce at each cold start, and [waited to read it back](retired/rollback-detection.md) before it counted. We moved that wait in front of opening.
 A checkpoint that holds the nonce is newer than the start, and applying it erases every expired secret before the first upload can be opened.
 
 We had expected to need a nonce for each process as well. It is not needed: a process reads its state only once a running leader has admitted its new Raft id and it has caught up, and that leader's

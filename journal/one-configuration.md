@@ -4,7 +4,7 @@
 Release 0.1 had four sources of truth for its settings: copies of the operator's folder, each machine's files, a directory of fourteen fields beside the log, and `withdrawal` entries.
 None outranked the others, so the code guessed what the operator meant by comparing a file with its own past. Thirty-two bug pages (O4, O7 and O22) tell of those guesses.
 Each fix added a case: powers with revisions, markers for powers gained, a revocation that stood for a group's number, an order of gateway keys by their first offer, and then a list of the keys that each replaced.
-[O7v](bug-o7v-an-old-folder-offers-an-abandoned-key.md) was the fourth fault in that order alone, and it showed that no case would be the last: the log cannot place a key that it has never named.
+[O7v](bugs/o7v-an-old-folder-offers-an-abandoned-key.md) was the fourth fault in that order alone, and it showed that no case would be the last: the log cannot place a key that it has never named.
 
 The directory also had to be recovered apart from the log. Fronts kept copies, with a tag from the ledger, and a refill waited five seconds in the hope that one would come.
 
@@ -30,7 +30,7 @@ These were weighed on paper. Only the chosen one was built, so none has a figure
 ## Details that needed a decision
 - **A retry, or a rival?** Two commands that both take the next group number make the same edit of the same version. So a swap has a random salt. Its entry follows from the request alone,
   by AES-GCM-SIV with a fixed nonce, and a retry asks whether that very entry ever took effect.
-- **An entry holds 64 KiB, and a schema may have a megabyte.** The plan was to keep only the schema's hash, and its text as a blob. But blobs are lost with the disks, which is how [O24](bug-o24-an-added-column-vanished.md) came about.
+- **An entry holds 64 KiB, and a schema may have a megabyte.** The plan was to keep only the schema's hash, and its text as a blob. But blobs are lost with the disks, which is how [O24](bugs/o24-an-added-column-vanished.md) came about.
   So a version names parts. Equal parts are equal entries, and a schema is logged once.
 - **The issuer's keys** would add 500 bytes to every later version for each run. The document keeps those within 32 days of the ones on offer, which also bounds what a broken issuer can log.
 - **The issuer's seed and accounts are secrets**, so they stay in its file, and the document has their hashes. An unknown one is still taken for the newest, and the one before it is revoked.

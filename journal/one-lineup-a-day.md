@@ -1,6 +1,6 @@
 # One lineup a day
 
-`--now` no longer replaces a lineup: see [K11](bug-k11-a-token-counted-in-two-groups.md).
+`--now` no longer replaces a lineup: see [K11](bugs/k11-a-token-counted-in-two-groups.md).
 
 ## The problem
 A token picks its group from the day's lineup: the groups that an offer names, with their weights. Groups do not share the tokens that they have

@@ -27,7 +27,7 @@ The prototype's TLS had 157 lines and kept 132 bytes for each connection. It sen
 - **A turn** takes the connections that have an event or a receipt, then the new ones, and then answers up to 64 hellos together. So work that has begun goes first.
 - **rustls hands over its keys** after the handshake, as it would to a kernel. `records.rs` frames the records, aws-lc seals them, and rustls derives each later key. HTTP/2 runs on the same records, in a task.
 - **Nothing is buffered while a phone pauses.** A thread's connections share one buffer each way, and a request that needs no wait makes no future.
-- **The limits were not written again.** Timeouts, the bound on memory and the cap on connections are `transport`'s, as before. The queue of hellos keeps the rules of [KD4's fix](bug-kd4-overload-passed-for-a-stall.md).
+- **The limits were not written again.** Timeouts, the bound on memory and the cap on connections are `transport`'s, as before. The queue of hellos keeps the rules of [KD4's fix](bugs/kd4-overload-passed-for-a-stall.md).
   It may hold 512 where it held 256 and 64, since each takes half as long.
 
 ## Each change alone
@@ -72,12 +72,12 @@ Five benchmarks ran side by side on one machine, three times, with [the manual's
 | The same, with three times the pause for each refusal | 27, 20, 28 |
 
 So the surge meets its bar, and **the storm still does not**: two cores saved 3,200 to 5,000 a second while they refused, and it needs about 4,700. The longer pause saved up to a quarter more in each second. It was not taken,
-for [the earlier reason](bug-kd4-overload-passed-for-a-stall.md#what-is-not-mended). A queue of 768 in the kernel made no clear difference in one run.
+for [the earlier reason](bugs/kd4-overload-passed-for-a-stall.md#what-is-not-mended). A queue of 768 in the kernel made no clear difference in one run.
 During a surge the issuer takes a third of the core, since the benchmark's fetches rise tenfold too.
 
 ## One address can no longer shed all others
 
-Nothing but the address tells [a flood from a crowd](bug-ed9-jo10-strangers-connections.md), and the relay used never to ask for it. It now asks only when it must shed, counts, and keeps nothing.
+Nothing but the address tells [a flood from a crowd](bugs/ed9-jo10-strangers-connections.md), and the relay used never to ask for it. It now asks only when it must shed, counts, and keeps nothing.
 An address with over a sixteenth of the connections pays first. Between servers the share stays a half, but here that would let a flood of 40% shed phones.
 
 | Other way | Why not |

@@ -2,7 +2,7 @@
 
 **Problem.** After a surge of five seconds, a relay never again served the load that it had served before. Refused phones came back within seconds, and it spent its time refusing them. A freeze of 600 ms also made it refuse hundreds.
 
-**The freeze is mended. The two steps below mended the collapse only in part, and [its cause was found later](bug-kd4-overload-passed-for-a-stall.md).** [The manual](../docs/benchmarks.md#overload) has the commands.
+**The freeze is mended. The two steps below mended the collapse only in part, and [its cause was found later](bugs/kd4-overload-passed-for-a-stall.md).** [The manual](../docs/benchmarks.md#overload) has the commands.
 
 | Step | What changed |
 |---|---|
@@ -29,7 +29,7 @@ With either step the storm's attempts began 1.4 to 2.8 s late at the p99, most l
 
 ## What we meant to try next
 
-Count admitted views against the backlog, at the rate at which receipts have lately come. Drop an upload whose phone has gone before it is forwarded. Neither may refuse a view [during an offer's minute](bug-u4b-shedding-thinned-an-offers-crowd.md).
+Count admitted views against the backlog, at the rate at which receipts have lately come. Drop an upload whose phone has gone before it is forwarded. Neither may refuse a view [during an offer's minute](bugs/u4b-shedding-thinned-an-offers-crowd.md).
 To work off this surge in 30 s also takes 2,500 receipts a second from one core, which needs [a cheaper check-in](an-honest-benchmark.md#the-distance-to-the-limit).
 
 Never to refuse, and only to accept slowly, would be simpler. It was not built, since at a small excess every phone would wait for seconds, where now a few are told at once to go elsewhere.

@@ -21,4 +21,5 @@ A job that pauses others cannot be paused or renew itself, so no pause undoes an
 ## What it costs
 - A phone's upload takes its rows whether or not a job was asked, so a paused job never sees them.
 - A job that gives a `start` within a later day pauses the others from that day's midnight.
-- `shared_limit` goes by every logged job, paused or not, so for four weeks it can mark releases that no meter cut.
+- `shared_limit` first went by every logged job, paused or not, so for four weeks it could mark releases that no meter cut. It now counts a job only on the days when an offer named it, which serves for amended and retired jobs too.
+- A measuring job is known by its owner, `tally`, so any SQL that gave that owner could not be paused. Fronts now refuse it.

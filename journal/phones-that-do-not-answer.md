@@ -3,7 +3,7 @@
 [The share that answered](the-share-that-answered.md) has replaced this page's rule, whose code is in `259f7c71`.
 
 ## The problem
-Some phones check in and skip a job: their SDK or their schema is too old, or they were installed that day. `coverage` counts them, and nothing shows where they belong. Two fixes had guessed that, from the fleet's and the region's shares of warned phones. Each guess failed on the next fleet: [AN22](bug-an22-old-phones-in-one-cohort.md), [PH50](bug-ph50-old-phones-behind-a-where.md) and [PH54](bug-ph54-a-later-schema-takes-a-mark-off.md).
+Some phones check in and skip a job: their SDK or their schema is too old, or they were installed that day. `coverage` counts them, and nothing shows where they belong. Two fixes had guessed that, from the fleet's and the region's shares of warned phones. Each guess failed on the next fleet: [AN22](bugs/an22-old-phones-in-one-cohort.md), [PH50](bugs/ph50-old-phones-behind-a-where.md) and [PH54](bugs/ph54-a-later-schema-takes-a-mark-off.md).
 
 ## Options
 | Option | Verdict |
@@ -21,12 +21,12 @@ Some phones check in and skip a job: their SDK or their schema is too old, or th
 |---|---|
 | Over 5 standard deviations | The wide cap. If that is over a tenth of a count, and over its interval's width, the row lacks phones instead |
 | Over 3 | The wide cap |
-| Less, which is under about 420 old SDKs or 640 old apps | Three times what the row's own uploads do. If so few are far busier than that, it is [KD14](bug-kd14-a-few-very-busy-phones.md) |
+| Less, which is under about 420 old SDKs or 640 old apps | Three times what the row's own uploads do. If so few are far busier than that, it is [KD14](bugs/kd14-a-few-very-busy-phones.md) |
 
 Quotients, estimates for each hour and counts per 1,000 are widened too, which they had not all been. The first bar was 4 standard deviations, and a healthy fleet in an existing test passed it by chance.
 
 **Old apps.** A census counts the apps whose schema differs from its own, newer ones too. So it bounds the old apps of any job whose schema is no newer. If it shows some, [the respondents](counting-respondents.md) of each schema are asked. If nothing measured a new enough schema, and the log shows an older one, every row lacks phones. None of this depends on the present schema.
-At first the census from before the schema grew was asked instead, which [failed both ways](bug-an70-an75-what-the-census-cannot-tell.md).
+At first the census from before the schema grew was asked instead, which [failed both ways](bugs/an70-an75-what-the-census-cannot-tell.md).
 
 ## Results
 `unmarked_intervals_and_lower_bounds_hold_on_any_fleet` draws 1,000 weeks. It judges counts, quotients, arithmetic and counts per 1,000, in releases, sums and days, and apart in the rows that have silent phones. Those have up to 21 warnings each, where the test had limited them to twice the fleet's rate.

@@ -1,7 +1,7 @@
 # Probes decide when a slot has had its grace
 
-**Problem.** A slot must stay open until phones have had an hour in which they could get their uploads in. A group used to [infer that](grace-counts-time-in-service.md) from signs: fronts' reminders, its quorum, the witnesses' speed, a relay's polls, a standstill of time.
-Each sign covered one cause of an outage, and each review found another cause. There were nine fixes, from V6 to V6i, and three bugs were still open: [V6j](bug-v6j-restarts-hide-a-standstill.md), [V6k](bug-v6k-late-answers-count-as-grace.md) and [V6l](bug-v6l-one-sick-front-holds-up-releases.md), which the ninth fix had caused.
+**Problem.** A slot must stay open until phones have had an hour in which they could get their uploads in. A group used to [infer that](retired/grace-counts-time-in-service.md) from signs: fronts' reminders, its quorum, the witnesses' speed, a relay's polls, a standstill of time.
+Each sign covered one cause of an outage, and each review found another cause. There were nine fixes, from V6 to V6i, and three bugs were still open: [V6j](bugs/v6j-restarts-hide-a-standstill.md), [V6k](bugs/v6k-late-answers-count-as-grace.md) and [V6l](bugs/v6l-one-sick-front-holds-up-releases.md), which the ninth fix had caused.
 
 **Choice.** Measure the outcome. Once a minute each ledger replica reads a view and sends each group a probe, the way that a phone would. A slot is due an hour after its end, once one replica has had 55 answers while later slots were shown. The limit of 24 hours stays.
 

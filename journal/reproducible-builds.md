@@ -29,6 +29,6 @@ machines. A cargo configuration file that changes the release profile changes th
 any library that is not on its list.
 
 - `tracing-subscriber` printed one kind of line and brought three more libraries. Sixty lines of our own replaced all four.
-- `parking_lot` (four libraries) stayed at first, and went later: see [T5](bug-t5-the-simulator-did-not-repeat.md).
+- `parking_lot` (four libraries) stayed at first, and went later: see [T5](bugs/t5-the-simulator-did-not-repeat.md).
 - `serde_json` (two of its own) stays: people read the host's configuration and `/status`.
 - openraft brings the most, with a second version of `sha2`. That is the price of not writing our own Raft.

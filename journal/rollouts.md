@@ -45,7 +45,7 @@ Lacking hours or phones does not keep a verdict back, since both arms lack them 
 The first version never rolled back by itself, since fake accounts can move a rate. We now take that risk: a false stop costs a restart, and a missed one costs users.
 
 ## Results
-`services/front/tests/reading/trials.rs` counts each kind of day with the phones' code, draws phones in classes, adds the aggregators' noise, and calls the front's verdict. In *even*, 2% of phones have events each day. With *habits*, all of a user's rows are hits or none is. In *returning*, they have habits, and a fiftieth of the fleet makes up half of each day's phones.
+`lib/results/tests/reading/trials.rs` counts each kind of day with the phones' code, draws phones in classes, adds the aggregators' noise, and calls the front's verdict. In *even*, 2% of phones have events each day. With *habits*, all of a user's rows are hits or none is. In *returning*, they have habits, and a fiftieth of the fleet makes up half of each day's phones.
 
 Each figure is of 1,000 trials, with epsilon 1 for each of four rates, and an aim of 15%. Days count the first, which has no rows.
 

@@ -9,7 +9,7 @@ signature 35 µs of each check-in, and the check about 14. An earlier version (`
 | Check the product of all signatures | PSS has a salt, which is known only after each signature has been raised |
 | Have the host check them | A token lasts 16 days, so it could link a phone's uploads |
 | An exponent of 3 | FIPS 186 and standard clients forbid it |
-| Doubles, as [X25519](x25519-in-batches.md) uses | Not built. By our count they multiply a third more bits a cycle on AMD's processors, but need a proof of rounding for every column |
+| Doubles, as [X25519](x25519-in-batches.md) uses | [Built later](rsa-in-doubles.md), for the signature's powers only |
 | **A number in each lane: limbs of 52 bits with IFMA, and of 28 with AVX2** | Chosen. `rsa-batch` has the arithmetic and the check. `rsa-signing`, which is not measured, builds the signature on it |
 
 ## What each gains alone

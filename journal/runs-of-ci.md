@@ -18,6 +18,12 @@ Every run, with each failure's cause. A run that passes on a commit is recorded 
 | `c65d3f36` | A fresh clone, on a quiet machine | All passed, in 1,466 s | |
 | `c65d3f36` | Another machine, cold | All passed | |
 | `dc7006b9` | Warm, beside clusters under load and two builds, at a load of up to 142 | `computing`, `outside` and `taint` passed. 1,996 of 1,999 passed in `waiting`, in 535 s | The list of files that may be `unsafe` lacked the event loop's one call. `nd52_…` moved the clock before every lost segment was sealed, and now waits for that; it had failed once more in six runs, and then passed twenty. In `leaks::p7_…` two nodes drew a draft in one run and one in the other. That depends on timing, and the test is unchanged |
+| `dc7006b9` | The same, in `deadlines` | `regions::a_region_is_lost…` failed | Its list of the lost region's servers lacked the new standby issuer |
+| `7b0cf15e` | A fresh clone, on a quiet machine | All passed, in 1,539 s | |
+| `7b0cf15e` | Another machine, cold | All passed | |
+| `3908870e` | Warm, at a load of up to 160 | The build, the SDK, lints and all 1,924 of `waiting` passed. We stopped `computing` | A run of `fuzz` just before lost its logs to this one, and gave no verdict |
+| `4c3382bc` | Warm, beside a build | All 578 of `computing` passed, and `fuzz`. We stopped `deadlines` | |
+| `b229b03a` | A fresh clone, with two builds beside its own | All passed, in 1,519 s | |
 
 The simulator's seeds 1 to 2,000 all passed on nodes at `a2f7b9e4`. That has the new rule for sealing and the mended refill, and lacks the last change to how a count reads ahead.
 At `2163fe1d`, 202 of the seeds from 2,001 on passed before we stopped them, and none failed.

@@ -53,7 +53,7 @@ and get smaller. At 30,000/s for each group, the aggregators spent 21 µs on a c
 
 ## With rounds
 
-[Rounds](rounds.md) stop Raft entries from growing with the fronts. We then measured again, with a front beside each aggregator.
+[Rounds](retired/rounds.md) stop Raft entries from growing with the fronts. We then measured again, with a front beside each aggregator.
 
 1. **2-core machines, again a mistake**, with the earlier front and one trial each. At 30,000/s for each of eight groups, rounds cut the aggregators from 6.1 cores to 4.3,
    and the median from 179 ms to 96. But the hosts took 7 of the 48 cores and the tunnel 8. Eight single groups, side by side
@@ -109,7 +109,7 @@ machine, a longer wait in fronts that serve many groups, or fronts on their own 
 
 ## Relief and weights
 
-We then let [followers relieve a late leader](relieving-the-leader.md), and gave groups [weights](weights.md). Three more searches followed, each
+We then let [followers relieve a late leader](retired/relieving-the-leader.md), and gave groups [weights](weights.md). Three more searches followed, each
 with its rules written first. [Their figures](earlier-benchmarks.md#from-1-to-8-groups) are in the earlier benchmarks. **The bar is still missed.**
 
 1. **Machines of one core, a front beside each aggregator.** Eight groups missed four times, from 432,000/s down to 322,000, and we stopped two pairs short
@@ -136,7 +136,7 @@ small ones; and eight groups of whole machines, which needs generators for over 
 
 - In the trials of 15 s, seconds 8 and 13 were often the slowest. That is when windows close and their releases are made, on the
   same one core. We take drawing noise, eight releases at once, to be the cause, and have not shown it. On a real clock it comes once in four hours.
-- Earlier runs with no fault often had a few check-ins of about a second. [One likely cause](rounds.md#the-slow-tail) is gone, but they
+- Earlier runs with no fault often had a few check-ins of about a second. [One likely cause](retired/rounds.md#the-slow-tail) is gone, but they
   are not: four of the trials that refused nothing had a slowest check-in of 1,050 to 1,100 ms. That is still TCP's wait for a lost SYN,
   and generators now open connections under load, but we have not traced one. In ten later trials each front and generator sent 12 to 23 SYNs
   again, of 500 to 1,150 connections, and no listener's queue overflowed. So the network does lose some.

@@ -3,7 +3,7 @@
 **How it showed.** One node was stopped for 20 s while the keepers restarted one at a time, each when the last was ready. Two hours were then marked `unverified` for every job, in three runs of three, although no disk could be old.
 The test `k22c_a_power_cut_that_spares_two_witnesses_` failed in one run of two for the same reason: a segment still named a keeper's earlier process.
 
-**Cause.** A sealer trusted only the very processes that the segment names. [Writers already counted their descendants](bug-nd70-keepers-that-restart-unnoticed.md).
+**Cause.** A sealer trusted only the very processes that the segment names. [Writers already counted their descendants](bugs/nd70-keepers-that-restart-unnoticed.md).
 
 | Option | Verdict |
 |---|---|

@@ -4,7 +4,7 @@ This was first done on the line of work that ends at `6e780f4e`. [The last secti
 
 ## The problem
 Nodes could become the default only after 10,000 simulated schedules. The simulator could already run them, and 120 seeds had passed. That showed little, since real processes had meanwhile
-lost hours ([SG1](bug-sg1-hours-lost-after-single-restores.md)). A seed was also thought to cost 28 s, which made 78 core-hours.
+lost hours ([SG1](bugs/sg1-hours-lost-after-single-restores.md)). A seed was also thought to cost 28 s, which made 78 core-hours.
 
 ## Why it missed SG1
 We first guessed that its processors and disks were too fast, since SG1 had shown only on a busy machine. That was wrong. A round took one minority of disks, then started every server and waited until **all** were

@@ -5,7 +5,7 @@ A kill lost no event, but systems run an app less often if they have to kill it,
 
 | Option | | |
 |---|---|---|
-| End each run at its spare seconds | [We had tried it](bug-kd11-what-a-phone-cannot-keep.md). With 25 s for each request, a phone uploaded on 0 days of 5 | Commit `2b082bb4` |
+| End each run at its spare seconds | [We had tried it](bugs/kd11-what-a-phone-cannot-keep.md). With 25 s for each request, a phone uploaded on 0 days of 5 | Commit `2b082bb4` |
 | Check a flag between requests | A silent server still holds the run for 30 seconds | Not built |
 | Give `Https` a `cancel` method, or `Request` a timeout | An app's own `Https` would ignore it, and it must be written once for each language | Not built |
 | **Make each request on a thread that a stop leaves behind** | It works with any `Https`. The request may go on for its usual time, and its answer is dropped | Chosen |

@@ -7,7 +7,7 @@ Most of these were measured on Raft groups, and have not been repeated on nodes.
 | Bar | Result | Commit |
 |---|---|---|
 | `fronts`: twelve fronts cost four groups at most 1.15 times what one does | Met: 1.05, from three pairs | `0e669de` |
-| `eight-thousand`: [whole phones](../docs/workloads.md) at 8,000/s | Met: all 480,207 saved; p99 81 ms | `0e669de` |
+| `eight-thousand`: [whole phones](../workloads/README.md) at 8,000/s | Met: all 480,207 saved; p99 81 ms | `0e669de` |
 | `phone`: a returning phone takes at most 7 KB, 3 round trips and 3 ms of CPU | Met: 6,380 bytes, 2 round trips and 0.8 to 1.0 ms, in three runs on a busy machine. **Missed** on the day that it [first meets a chip](sev-snp-evidence.md#a-phones-bytes) | `a48f560` |
 | Post-quantum uploads add at most 25 µs | **Not shown.** The medians of four pairs gave 43 µs `direct` and 14 `pooled`, or 8 and 20 [after allowing for the machine's drift](post-quantum-uploads.md#what-it-costs) | `434fa7a` |
 | Splitting the enclave from its host adds at most 5% to a check-in | Met: [about 2%](an-enclave-without-io.md#what-it-costs), from seven pairs at 2,500/s, after allowing for the machine's drift. As measured, the pairs ran from 0.93 to 1.06, with a median of 1.00 | `43ba754` |
@@ -27,7 +27,7 @@ Most of these were measured on Raft groups, and have not been repeated on nodes.
 | `answers-*`: the example jobs, over eight simulated weeks | **Three are missed**: the events released, the median error, and the trial's interval. See [Accuracy](../docs/benchmarks.md#accuracy). Only `answers-uneven` has been run with today's defaults | `eac9841b` |
 
 The other bars of `tools/bars` were [last measured](earlier-benchmarks.md#the-bars) with no relay, before most of the present design.
-`overload` now runs within a relay's first minute, in which it [refuses no views](bug-u4b-shedding-thinned-an-offers-crowd.md). Expect it to be missed.
+`overload` now runs within a relay's first minute, in which it [refuses no views](bugs/u4b-shedding-thinned-an-offers-crowd.md). Expect it to be missed.
 
 **[The million](a-million-a-second.md)** ran `pooled` on separate EPYC machines, through relays, with tokens checked but none fetched. Sixteen groups, eight fronts and 31 relays had 326 cores,
 of which 133 were busy. A leader lost its power halfway. Of the check-ins, 59,908,638 were saved, 35,004 refused and 47,723 unanswered. Totals were exact before the cut, and

@@ -16,7 +16,7 @@ So a test stays on Raft only if its subject is something that nodes lack. Where 
 | Two wiped voters always lose hours | They lose hours or count everything, since one store may hold every batch |
 | A rolling restart needs no cold start | It marks no hour as unverified |
 
-One assertion changed its meaning. A token that is spent again is told `saved` on nodes ([D26](bug-d26-two-uploads-with-one-token.md)), so two tests demand that answer, and the judge that only one upload counts.
+One assertion changed its meaning. A token that is spent again is told `saved` on nodes ([D26](bugs/d26-two-uploads-with-one-token.md)), so two tests demand that answer, and the judge that only one upload counts.
 
 ## What the ports found
 | Fault | Cause |

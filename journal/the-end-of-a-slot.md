@@ -17,6 +17,24 @@ Calm seconds took 1.1 cores. **Nothing blocked.** The enclaves and the relay wen
 At 8,000 a second, check-ins leave only 0.8 of the four cores free. So we take the stall to be **a short overload of the CPU**, which the relay answers by refusing. We did not trace at that rate.
 It fits that the first and third bursts need no loaded ids, and that the stall remains when the deployment is in memory.
 
+### The ledger's rounds
+
+We guessed that each node's opening and seal took a round of its own. **That was wrong.** We traced the release build of `734a743d` with `strace` and `perf`, and read its log, under `tally bench --mode direct --server-cores 3 --rate 100 --hour-s 5` on a busy machine.
+The three openings already share one entry, and the three seals another. The floor, the openings, the seals and the close each need the round before, so four is the least. The two ends that we counted took four rounds and six; marks make the difference.
+
+| Syncs in a round | Where |
+|---|---|
+| 4 + 4 | The keepers vote for the entries, and then for the checkpoint |
+| 8 | Each witness replaces its checkpoint's file |
+| 3 + 6 | Each proposer appends the entries, and replaces its head's file |
+| 3 | Each node appends to its copy of the log |
+
+In that build, the proposers and witnesses took 75 and 100 ms of processor time over the 200 ms of two ends, or under half a core. No function of ours had 2% of it.
+Two cuts were possible, and **we built neither**, since we reckon that together they save about 2% of four cores in that window:
+
+- A proposer could write its head once a second, and save up to six syncs a round. But that file is what refills keepers that have all lost their disks, and it would be a second old where it is now milliseconds old.
+- A commit that only publishes a checkpoint could skip the four calls that confirm the log's ballot. But those calls are how a leader learns that it must leave stock witnesses alone.
+
 ## What we tried
 
 Each is `tally bench --mode direct --server-cores 4 --rate 8000 --seconds 19 --hour-s 5 --ids 1600000`, on a quiet virtual Zen 3, with the two builds in turn. Every release was right.
@@ -54,6 +72,7 @@ We have not run it at 10,000 a second, nor for the headline's 120 s.
 
 **The stall is not fixed.** In the order that we would try them:
 
-1. Log the three nodes' openings in one round of the ledger, and their seals in one more.
-2. Hash a checkpoint's files off the host's only thread, and store one at a time while uploads are coming.
-3. Let the relay queue through a burst of a fifth of a second. It now begins to refuse at a wait of 30 ms.
+1. Hash a checkpoint's files off the host's only thread, and store one at a time while uploads are coming.
+2. Let the relay queue through a burst of a fifth of a second. It now begins to refuse at a wait of 30 ms.
+
+[We have since done both](making-room-for-receipts.md), and paced the whole count.

@@ -48,8 +48,8 @@ In runs 7 to 12 they waited 30, 12, 15, 11, 9 and 1 s, so the fastest run of `98
 While searching for the capacity, five trials of run 7, six of run 8 and one of run 10 had a p99 of 5 s, which is what a check-in that was not saved counts as.
 In runs 7 and 8 that happened at rates that the same commits held in their other runs, and it drove both results down. The cause was not established.
 
-No fix was timed alone. The clearest change is at the witnesses, two of which had to sync a watermark before each round of receipts ([K2](bug-k2-a-rollback-went-unseen.md)). Receipts have since come to wait for [three](bug-k22-one-forgetful-witness-hid-a-rollback.md).
-They also wait for [one more round of calls to the witnesses, and one more commit](bug-k2l-a-shut-out-copy-speaks-through-the-fourth-witness.md), which of these commits only `f74db165` includes.
+No fix was timed alone. The clearest change is at the witnesses, two of which had to sync a watermark before each round of receipts ([K2](bugs/k2-a-rollback-went-unseen.md)). Receipts have since come to wait for [three](bugs/k22-one-forgetful-witness-hid-a-rollback.md).
+They also wait for [one more round of calls to the witnesses, and one more commit](bugs/k2l-a-shut-out-copy-speaks-through-the-fourth-witness.md), which of these commits only `f74db165` includes.
 The other servers' CPU for each check-in rose too, but a lower rate spreads their fixed costs more thinly, and the commits were not compared at an equal rate.
 
 The baseline below was not run again. Against its earlier figures, `f74db165` does 2.5 times as many, which **misses** the bar of 3. The operator pays about a quarter, which **misses** the bar of a sixth.

@@ -1,6 +1,6 @@
 # The issuer on the register, with a standby
 
-**Problem.** The issuer had a replication scheme of its own: files on eight disks, two kinds of quorum, terms and tags. [K8](bug-k8-the-issuer-forgets.md) to K8j are its ten bug pages.
+**Problem.** The issuer had a replication scheme of its own: files on eight disks, two kinds of quorum, terms and tags. [K8](bugs/k8-the-issuer-forgets.md) to K8j are its ten bug pages.
 It sent each commit to seven machines, every 20 ms. There could be only one issuer, so new phones waited while its region was lost, and its copies were full at 260 million accounts.
 
 **Decision.** Its lines go into [the register](register.md) at the keepers, every 50 ms, and any number of issuers may follow that.

@@ -1,7 +1,7 @@
 # The ledger without Raft
 
 **Problem.** The ledger agreed on each entry twice: by Raft among its three replicas, and then by Paxos at the witnesses, both phases for every new checkpoint. Only the second protected P4 from
-restored disks ([G6](bug-g6-a-restored-ledger-signed-twice.md)). The first brought cold starts, and with them a wait for the operator whenever a machine died in a power cut ([V8](bug-v8-one-replica-does-not-return.md)).
+restored disks ([G6](bugs/g6-a-restored-ledger-signed-twice.md)). The first brought cold starts, and with them a wait for the operator whenever a machine died in a power cut ([V8](bugs/v8-one-replica-does-not-return.md)).
 The two logs could also disagree, and G6b to G6i were all about reconciling them. With the witnesses 80 ms away, an append took 406 to 411 ms.
 
 **Decision.** The replicas are proposers, and the only agreement is [the register](register.md) at the keepers. One register has the entries. A second has the head: the cosigned checkpoint, the day's quotas and the confirmed date.

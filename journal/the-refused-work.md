@@ -26,7 +26,7 @@ To land it whole would have added features that no independent test had seen, to
 - A replacement node cannot get an upgraded build if the ledger has lost its binary. [That is a limit](limits-that-break-no-promise.md#three-faults-from-the-refused-work), as are the keeper's readiness and the seed below.
 - A keeper is ready before each writer has learnt of its restart.
 - A rate for each phone-day reads high, unmarked, if apps run only with a network.
-- Arithmetic on lower bounds had no mark of its own in exports and Prometheus. [It has now](bug-ap56-a-multiple-lost-its-mark.md).
+- Arithmetic on lower bounds had no mark of its own in exports and Prometheus. [It has now](bugs/ap56-a-multiple-lost-its-mark.md).
 - On nodes, the simulator's seed 11615 failed there. It was not played here.
 
 ## Bugs that it shows, and that were fixed later
@@ -39,3 +39,21 @@ To land it whole would have added features that no independent test had seen, to
 | A task whose tries were slow never logged its warning | It remembers whether it has | None |
 
 All these are from reading its changes. None was reproduced, and its changes to the console's results page were not read.
+
+## Taking its features later
+After `259f7c71`, the features were wanted after all.
+
+| Option | Verdict |
+|---|---|
+| One merge | It had 321 conflicting files, of which 107 held nothing worth taking. About 1,750 lines of dropped work, in 95 files, merged with no marker beside `main`'s own solutions |
+| Share it out by folder | The crates are layered, so nothing above `protocol` would compile until all below it did |
+| **Piece by piece** | Chosen. Of 1,206 changed paths, 748 belonged to one of 24 pieces, 173 were shared, and 285 were dropped, with 10,400 lines |
+
+The first two pieces had 32 conflicts in 82 files. Their two real faults had neither a marker nor a compiler's error, so the clean hunks needed the closest reading.
+Eleven formats or fields clashed. For example, request 31 to the enclave and format 3 of a phone's state each meant something else in the two trees.
+
+| Piece that was judged unfit as it stood | Why |
+|---|---|
+| The log on disk, 3,570 lines | It restarted in 3 s after ten years of entries. But five ways were known in which its horizon broke a promise, and it missed its aim for memory |
+| The leaner relay, 3,110 lines | It cut 290 µs to 200, and a connection from 33 KB to 6, but kept only 60% of its goodput in a surge. [One loop](one-loop-for-many-connections.md) came of it |
+| The tuning of nodes, 510 lines | It showed no gain |

@@ -31,7 +31,7 @@ Reusing old files would save about 100 µs on a batch of 650 uploads, which is 0
 `O_DIRECT` gains too little for its aligned buffers. fjall costs twice as much, and would also copy each batch again when it compacts, which runs this short hardly show.
 
 ## What the real store adds
-`examples/speed.rs`, at 12.4 KB, with each change alone. The variants ran in turn, twice, at a load of 48. That doubled the first row against [the quieter runs](../docs/segments.md#the-store).
+`examples/speed.rs`, at 12.4 KB, with each change alone. The variants ran in turn, twice, at a load of 48. That doubled the first row against [the quieter runs](../lib/store/README.md).
 
 | µs | Direct | Over HTTP |
 |---|---|---|
@@ -49,8 +49,8 @@ a millisecond, puts seldom meet at all. One log would need counts of live record
 The price is that the first use of a segment after a start reads all of it, and that a disk which limits its operations sees up to three times as many.
 
 ## Other choices
-- **Records stand alone.** [Raft's log](write-ahead-log.md) had to tell a torn end from damage. Here a missing batch is found by the chain, so a reader just tries the next block.
-- **A file is never resumed** after a restart or a failed write, and is synced and [dropped from the cache](a-failed-sync-and-the-page-cache.md) before it is read. Otherwise a listing could count a copy that a power cut would take.
+- **Records stand alone.** [Raft's log](retired/write-ahead-log.md) had to tell a torn end from damage. Here a missing batch is found by the chain, so a reader just tries the next block.
+- **A file is never resumed** after a restart or a failed write, and is synced and [dropped from the cache](retired/a-failed-sync-and-the-page-cache.md) before it is read. Otherwise a listing could count a copy that a power cut would take.
   The simulator passes 400 seeds, and without the drop 27 of 40 fail.
 - **The version is in the file's name.** In a header, one flipped bit would look like a newer release's file, and stop the store.
 - **The reserve.** A disk that simply filled up could never empty: batches are deleted only after a checkpoint has been stored.

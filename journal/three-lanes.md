@@ -12,7 +12,7 @@ We reckoned that each failed once in 1,100, which mending them one at a time wou
 | A test races a real timer | FL15 | Nothing yet: see below |
 | Noise | CI1 | A new statistical assertion states its chance. The old ones were not gone through |
 
-One more was [a stall of the ledger under a test's clock](bug-fl16-a-jump-between-two-readings.md).
+One more was [a stall of the ledger under a test's clock](bugs/fl16-a-jump-between-two-readings.md).
 
 ## The lanes
 Tests that only compute run beside the compilers, where they fill the wait for the slowest stage and can starve nothing. Tests that wait on conditions run next, one to a core. Tests with deadlines run last.

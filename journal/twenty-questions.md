@@ -27,3 +27,12 @@ The first run took question 16's rate for an average, which is why it was tried 
 - **4 and 5** have small cohorts whose wide totals are too noisy to measure the ratio of true to narrow counts, even together. We reckon that ratio's error at 9%. A firmer prior would pass here, but only because a simulated fleet is just what its schema guesses, so we left it.
 
 We also thought of shrinking each narrow total toward `uploads`, which has less noise. By our reckoning it would help only question 4, and it would change the estimates of logged jobs.
+
+## A second look
+Nothing was changed, and no run was repeated, so the miss stands. The gains below are reckoned from the plans' noise.
+
+| Idea | Gain | Why it was not built |
+|---|---|---|
+| Send a rate's numerator and its complement, which no phone adds to in full at once | 0.72 times the width at a rate of 15%, and 0.51 at 40% | Questions 10, 19 and 20 need 0.15 to 0.3. The noise is calibrated for every counter at its cap, so the privacy proof would change |
+| Give a quotient's noisier side most of its share of ρ | 0.72 times question 9's error | It serves only one sum over another on `check_ins`, which is that question's shape |
+| Pool the ratio of true to narrow counts over the last week's releases | That ratio's error falls from about 8% to 3%, in questions 4 and 5 | A release's estimates would depend on earlier releases, and lag in a wave, when they matter most. `tally release sum` already gives a week's counts that gain |

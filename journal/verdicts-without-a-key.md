@@ -2,7 +2,7 @@
 
 ## The problem
 A receipt needs the upload's key and an enclave that may open the upload. So a phone could not learn whether its upload had counted once the key had expired
-([S11](bug-s11-no-verdict-after-the-key.md), PH12), once the build was retired (JO3), or once the user had forbidden it to send those bytes again (H15). It gave the events up.
+([S11](bugs/s11-no-verdict-after-the-key.md), PH12), once the build was retired (JO3), or once the user had forbidden it to send those bytes again (H15). It gave the events up.
 
 ## The design
 Hosts keep each closed slot's digests for seven more days. A phone names its key, its slot and four bytes of its digest. It gets one bucket of that list, a Merkle proof of the bucket, and a proof that the root is in the ledger.
@@ -25,7 +25,7 @@ Only the chosen options were built. The rest is argument.
 ## Raft had no digests
 Nodes had the lists already. A replica's host sees only sealed verdicts, so it cannot tell which uploads of a command counted. It lists them all, unless none did. So a list may hold too many, and never too few.
 Absence is then certain. Presence is certain only if the list is as long as the close's count. Otherwise the phone is told `closed`, and erases its events as it would after `saved`.
-That was [RC70](bug-rc70-a-spent-token-spoiled-a-list.md). Later builds say which uploads counted, so their lists are exact.
+That was [RC70](bugs/rc70-a-spent-token-spoiled-a-list.md). Later builds say which uploads counted, so their lists are exact.
 
 A command carries its digests in a last field, and a checkpoint has them just before the enclave's manifest. Earlier hosts pass over both, and propose none. So each list counts the uploads that it accounts for,
 and is used only if the witnessed close has that number.

@@ -33,7 +33,7 @@ to two replicas, and pass on the answer to the copy that came just after the clo
 ## Two excuses were still too wide
 An independent check found a run in which a group lost its open slots a second time, and the judge passed it. The excuse ended at the first close of a
 newer slot, and there that close was the second, false report itself. It now ends at the group's first report of a loss too. The extension for a front that was
-cut off is gone, since [late evidence no longer costs later slots](one-rollback-costs-slots-once.md). With the bug planted again (`loss-reported-twice`), the same
+cut off is gone, since [late evidence no longer costs later slots](retired/one-rollback-costs-slots-once.md). With the bug planted again (`loss-reported-twice`), the same
 workload breaks `releases-arrive` 7 times and `closed-was-true` 453 times.
 
 An upload was allowed to be missing from an unconfirmed slot if any one front had been silenced. The promise is narrower: every front that knew must have been silenced,

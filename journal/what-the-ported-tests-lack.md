@@ -144,3 +144,39 @@ Of the closed ones, 6 and 13 are outside CI, and most have never been seen to fa
 |---|---|
 | `a_group_makes_only_so_many_keys_in_a_witnessed_day` | A node refuses a shard's 65th key of a day, with `too_many_keys`. No test reaches that line |
 | `stores_that_fail_are_asked_for_one_batch_until_they_answer` | A counter asked a slow store for less. It now asks for an excerpt of up to 4 MiB, and waits longer after each failure, from 3 s up to 90. No test was found in which only that longer wait gets an excerpt through |
+
+## Restored
+A model that had ported none of the tests compared them with `259f7c71` once more, and ran what it changed.
+
+| What had become less strict | Now |
+|---|---|
+| `slow-restore` restarted a peer in the middle of a restore, by a coin's toss | It always does, if the restore takes over 10 s and the server is still not ready |
+| The simulator had no slow reads, and no test needed a counter's longer wait | In the round `slow-reads`, every store takes 4 s over each file of batches, and receipts and a release must come |
+| `expect` sent a batch again after `Unknown`, without reading that answer's other outcomes | Every outcome of every try must be the verdict, `Unknown` or `Retry`. Raft's also tried again, after `Retry` |
+| `leaves_unopened` accepted `Unknown`, which a node that merely lags also says. One `Retry` hid a batch's receipts | It reads each outcome, demands the same of a damaged copy, and demands that the node says that it gives no receipts |
+| `too_many_keys` | `a_shard_gets_only_so_many_keys_for_one_day`, also across a restart |
+| Gap 15: no flood at a relay whose only triple is down was encapsulated | `nor_can_he_if_the_uploads_that_wait_are_encapsulated`. No test yet piles up retries at one triple while another serves |
+| No standby issuer was struck before it counted four keepers | `a_standby_that_counts_only_three_keepers_…` |
+| Two of the issuer's planted bugs had no successors | `register-name-not-synced`, and `request-outlives-its-ballot` with a new test. Both older tests of an outbid issuer mostly let its heartbeat find that out, before any request |
+
+**Left as it is.**
+
+| What | Why |
+|---|---|
+| `holds` reads disks | Raft's asked the host how many ids it had. The bytes on each disk are better evidence. Nodes may store an upload twice, so only a release shows that it counted once |
+| `play_with_another_build` | It demanded that the status names a replica's wrong build. Every simulated build runs the same code, and `a_node_that_cannot_keep_its_triples_build_pages` demands it of real ones |
+| The simulator excuses a last silence | Only for the time from when a round had struck half of some set of peers until its repair. It is wider than it need be, since a server that has restarted still counts as struck. To narrow it needs thousands of seeds, which were not played |
+| `released::bridged` | Its week has only five uploads in the bridge's checkpoint, which noise hides. It needs a new fixture from the bridge's programs |
+
+**What slow reads showed.** At first the reads took 4 s from the round's start. Nothing was lost, but one count took 61 s, and receipts stopped twice for over 5 s although writes were fast.
+By the code, a store's lists waited for the same threads as its reads, which a refill's 16 copies can fill. Since `7e51ce22` they do not. The writers logged all three stores as failing.
+
+`c9979ae0` then eased the round: 3.2 s, from when a release was due, with no demand for receipts. A second reader objected, and the first form is back. With the store's fix, receipts go on in all of seeds 1 to 20, and `counter-never-waits-longer` is still caught.
+But in seeds 7 and 10 no release comes within the round's two minutes. In seed 10 each of five nodes takes the count over in turn, and each begins again with a wait of 3 s. We read no further. That is SR1 among the known issues.
+
+**The chance failure of `leaks::p7_`.** The test holds a release back, so one node after another takes over and stores a draft of its own. It copied the disks after the first, when a busy machine may have two.
+To count drafts as a set would hide a secret that changed their number. So it waits until all six nodes have drawn, after which nothing more is written, and demands exactly six.
+
+**One harness.** `lab/harness` holds what test programs had borrowed from each other by `#[path]`. Its `Site` now makes and starts the deployment of every test in `ops/cli/tests` that starts one by itself, but for one in `fleet::rolling`.
+The others leave that to `tally up` or `tally fleet`. What the tests build on a `Site` is still many: the structs named `Stage`, the issuer's `Office` and the attacks' `Operator` each set a clock and wait in a way of their own.
+The ledger, the witness and the register keep their rigs.

@@ -37,7 +37,7 @@ That run's logs were not kept, so this is the likeliest cause, and not a proven 
 It fails at two steps of 31, as it did at `6e780f4e`. Three witnesses are killed, and come back with clocks five hours off. The ledger rightly publishes nothing. But the keepers are in those witnesses, and a writer counts a restarted keeper only
 if two that count have vouched for it, or in a newly logged segment. So nodes give no receipt until the clocks are mended. Then all recovers, and every total is right.
 
-I had expected [lineage](bug-nd70-keepers-that-restart-unnoticed.md) to have cured it. That covers keepers which restart in turn, and here only one kept running.
+I had expected [lineage](bugs/nd70-keepers-that-restart-unnoticed.md) to have cured it. That covers keepers which restart in turn, and here only one kept running.
 
 Raft goes on, because its running leader is the only one who could have closed anything. On nodes any peer may have fenced the segment at those three keepers, and they may have come back from old disks. A writer that went on could then give receipts beyond the seal.
 

@@ -13,9 +13,9 @@ The harm is one-sided. Slots close and keys are erased as time passes, so a late
 1. **A witness forgets a time that is far from its clock.** It still repeats its last time over a step back of up to five minutes, so
    that an ordinary correction stalls nothing. Nothing relied on more: the ledger, the catalog and phones each refuse to go back, and
    attack A10 is stopped by the aggregators' closed slots, with witnesses that now really do sign the morning again.
-2. **The ledger chooses its three cosignatures** (`ledger/src/timekeeping.rs`). It prefers three that agree, waits up to a second for
+2. **The ledger chooses its three cosignatures** (`ledger/src/leadership/timekeeping.rs`). It prefers three that agree, waits up to a second for
    the fourth if they do not, and publishes no time more than 20 minutes ahead of its own clock. If its clock is slow, it goes by
-   dead reckoning instead ([G2](bug-g2-fast-witnesses-carried-time-ahead.md)).
+   dead reckoning instead ([G2](bugs/g2-fast-witnesses-carried-time-ahead.md)).
 3. **Witnesses and the ledger doubt a jump of their wall clock** (`host/src/steady.rs`), by comparing it with the monotonic clock. This
    is the only defence when every clock jumps together, as on one machine or with one time source.
 4. Each reports its clock, `tally status` compares them, and an alert pages.
@@ -38,7 +38,7 @@ wall clock is a field of its own, `error_s`. Tolerances grow by five real second
 
 ## Limits
 - If the ledger's leader and two witnesses are ahead together, and stay so beyond their doubt, the time is believed. Nothing can take it back.
-  If they start so, a leap of over a day needs the operator's word ([K7](bug-k7-a-start-with-wrong-clocks.md)).
+  If they start so, a leap of over a day needs the operator's word ([K7](bugs/k7-a-start-with-wrong-clocks.md)).
 - An error of under 20 minutes on three witnesses is published. After their correction the ledger waits that long.
 - A witness signs its wrong time for whoever asks. Someone who collects such cosignatures of one checkpoint from two witnesses can put
   together a note that phones accept, and a phone that stores it refuses true ones until that time comes. The ledger leaves such

@@ -75,8 +75,7 @@ A TLS handshake needs a fresh secret, its public key and one agreement. The ladd
 and one key for all is the special case. That cost nothing: 4.61 µs a point, as before.
 
 A public key from aws-lc's table takes 8.1 µs on both processors. An IFMA lane takes 4.6 and an AVX2 lane 13, so only
-IFMA makes public keys. Not built: a table of our own in vectors. By our count of multiplications it would save 3 to 5 µs
-a handshake, and it needs a second curve's formulas.
+IFMA made public keys. They now come from [a table of our own](public-keys-in-lanes.md).
 
 ## Four lanes without IFMA
 

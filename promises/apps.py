@@ -47,6 +47,8 @@ def job(name: str, slots: range, columns: list[tuple[str, int, float]], **sample
 
 
 class Device:
+    runs_models = False
+
     def __init__(self, s: changes.Play, number: int, habit: str) -> None:
         self.s, self.number, self.habit, self.folder = s, number, habit, s.site.folder / f"devices/{number}"
         self.account, self.installation, self.clock_error_s = s.new_phone().account, 0, 0
@@ -66,7 +68,7 @@ class Device:
     def launch(self, mishap: str = "", warnings: int = WARNINGS) -> dict[str, Any]:
         site = self.s.site
         orders = {"account": self.account, "mishap": mishap, "warnings": warnings, "earlier": [*self.uploads.values()]}
-        orders["has_consented"] = (self.folder / "app").exists()
+        orders |= {"has_consented": (self.folder / "app").exists(), "runs_models": self.runs_models}
         error_s = site.clock.now() + self.clock_error_s - int(time.time())
         variables = {
             "LD_PRELOAD": str(site.folder / "shim.so"),
@@ -89,7 +91,7 @@ class Device:
             self.uploads[said["history"][0]["slot"]] = said["new"][0]
         facts = {"device": self.number, "installation": self.installation}
         site.record(
-            "launched",
+            "launched-for-models" if self.runs_models else "launched",
             **facts,
             warnings=warnings,
             mishap=mishap,

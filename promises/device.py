@@ -7,6 +7,7 @@ import hashlib
 import json
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -24,9 +25,11 @@ class Network(sdk.Https):
         self.servers, self.mishap, self.earlier = sdk.https(deployment), mishap, earlier
         self.new: set[str] = set()
         self.has_struck, self.requests = False, 0
+        self.blobs: set[str] = set()
 
     def send(self, request: sdk.Request) -> sdk.Response:
         self.requests += 1
+        self.blobs.update(request.path.split("/v1/blobs/")[1:])
         if request.body is not None and (name := hashlib.sha256(request.body).hexdigest()) not in self.earlier:
             self.new.add(name)
             if self.mishap in ("lost upload", "lost receipt", "offline"):
@@ -37,6 +40,18 @@ class Network(sdk.Https):
 
 def columns(values: dict[str, object]) -> dict[str, sdk.Value]:
     return {name: sdk.Value.INTEGER(it) if isinstance(it, int) else sdk.Value.NAME(it) for name, it in values.items()}
+
+
+def model(load: Callable[[], sdk.Model], deadline: float = 0) -> dict[str, object] | None:
+    while True:
+        try:
+            it = load()
+        except sdk.TallyError:
+            if time.monotonic() > deadline:
+                return None
+            time.sleep(0.5)
+        else:
+            return {"version": it.version, "files": sorted(hashlib.sha256(f).hexdigest() for f in it.files.values())}
 
 
 def launch(public: Path, folder: Path, orders: dict[str, Any]) -> dict[str, object]:
@@ -70,7 +85,10 @@ def launch(public: Path, folder: Path, orders: dict[str, Any]) -> dict[str, obje
         {"slot": it.time // 3600, "delivery": it.delivery.name.lower(), "told": {job.id: job.counts for job in it.jobs}}
         for it in tally.history()
     ]
-    return {"unasked": unasked, "tokens": tokens, "code": result.code, "new": sorted(network.new), "history": history}
+    said = {"unasked": unasked, "tokens": tokens, "code": result.code, "new": sorted(network.new), "history": history}
+    if orders["runs_models"]:
+        said |= {"checked_in": model(tally.load_model), "updated": model(tally.update_model, deadline)}
+    return said | {"blobs": sorted(network.blobs)}
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@
 
 With no scenario it lists them. Programs are in ${TALLY_BIN:-target/release}, and runs in ${TALLY_RUNS:-target/promises}.
 The load is that of workloads/peak.toml: 3,000 check-ins a second with 20 jobs, which wants eight free cores.
-RATE sets another rate, for a trial. Both the fleet's judge and check.py read the record.
+A seed after the name, as in sick-disks-7, gives other phones, victims and orders. RATE sets another rate, for a trial. Both the fleet's judge and check.py read the record.
 """
 
 import json
@@ -37,7 +37,8 @@ SET_UP_S = 15 + RATE // 100
 
 class Play(changes.Play):
     def __init__(self, name, folder, tally):
-        options = base.SCENARIOS[name][1]
+        plain, self.seed = re.fullmatch(r"(.*?)(?:-(\d+))?", name).groups()
+        options = base.SCENARIOS.setdefault(name, base.SCENARIOS[plain])[1]
         self.load_s, self.hour_s, is_proxied = options.pop("load_s"), options.pop("hour_s", 6), options.pop("proxied", False)
         on_tmpfs, options["start_hour"] = options.pop("tmpfs", False), 0
         super().__init__(name, folder, tally)
@@ -62,6 +63,7 @@ class Play(changes.Play):
         phase = f"[{{ duration_s = {self.load_s}, rate = {RATE} }}]"
         for key, value in dict(phones=int(RATE * 25 * self.hour_s), days=self.load_s / self.hour_s / 24, drain_s=15, phase=phase).items():
             text = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text)
+        text = re.sub(r"(?m)^seed = .*", f"seed = {self.seed}", text) if self.seed else text
         (path := self.site.folder / "workload.toml").write_text(text)
         return path
 
@@ -157,7 +159,7 @@ SICKNESSES = {
 
 def sicken(s, *sicknesses):
     """Each strikes four roles at once, and then the other four. While it lasts, a release must come and receipts keep up, within a minute."""
-    for sickness in sicknesses:
+    for sickness in s.chance.sample(sicknesses, len(sicknesses)) if s.seed else sicknesses:
         for number in range(2):
             group, ledger = s.ranked("aggregator"), s.ranked("ledger")
             if number == 0:

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 from pathlib import Path
 
 import changes
@@ -41,14 +42,26 @@ class Play(changes.Play):
 
 
 def witnesses_down(s: Play) -> None:
+    """Tally's own witnesses keep the issuer's register, so without them only phones that hold tokens can upload."""
+
+    def saves(when: str) -> None:
+        if s.stock:
+            s.saves(when, "receipts-need-only-keepers")
+        phones, deadline = [stocked.pop() for _ in range(40)], time.monotonic() + 30
+        are_saved = all(s.check_in(phone) == "saved" for phone in phones) and time.monotonic() < deadline
+        s.expect("receipts-need-only-keepers", f"40 phones with tokens are saved in 30 s {when}", lambda: are_saved)
+
+    stocked = s.stocked_phones(90)
     s.leave_down(4)
     s.hold(2)
-    s.saves("while every witness is down", "receipts-need-only-keepers")
+    saves("while every witness is down")
     s.restart(s.ranked("aggregator")[0])
-    s.saves("under a new leader while every witness is down", "receipts-need-only-keepers")
+    saves("after a node's restart while every witness is down")
     # A cold start reads its own nonce in a witnessed checkpoint before it counts.
     s.restart(*s.all("aggregator"))
     s.saves_nothing("after a cold start while every witness is down", "no-receipt-without-witnesses")
+    waiting = s.sealed_phones(stocked=stocked)
+    s.expect("no-receipt-without-witnesses", "nor are ten phones with tokens", lambda: len(waiting) == 10)
     s.alarms("while every witness is down")
     s.leave_down(1)
     s.saves("with three witnesses", "three-witnesses-suffice")

@@ -141,7 +141,13 @@ def holder_and_keeper(s: Play, devices: Devices, harms: tuple[str, str]) -> None
         strike(s, machine, harm)
     when, wait_s = f"after {harms[0]} {holder.name} and {harms[1]} {keeper.name}", devices.new_account_waits_s()
     s.expect("tokens-resume", f"a new account waits {wait_s:.1f} s {when}", lambda: wait_s <= RESUMES_WITHIN_S)
-    s.hold(2)
+    # Nothing is mended while an account waits, so a standby that signs a few and then stalls is caught.
+    waits, end = [], time.monotonic() + RESUMES_WITHIN_S + 2
+    while time.monotonic() < end:
+        s.hold(0.2)
+        waits.append(devices.new_account_waits_s())
+    what = f"{len(waits)} more wait {max(waits):.1f} s at most"
+    s.expect("tokens-resume", what, lambda: max(waits) <= RESUMES_WITHIN_S)
     mend(s)
     s.well(when)
     gap_s = devices.longest_gap_s(began)
@@ -209,7 +215,7 @@ def standbys(s: Play) -> None:
             devices.stopping.set()
     for it in working:
         it.result()
-    devices.are_remembered("at the end", random.sample(devices.signed, min(400, len(devices.signed))))
+    devices.are_remembered("at the end", devices.signed)
     s.expect("good-token-taken", "every signature is right", lambda: not devices.forged)
     s.clock.set(s.clock.now())
 

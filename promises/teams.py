@@ -24,7 +24,7 @@ SQL = f"""SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = {{}}, delta = {DEL
 FIRST, AMENDMENTS = (1.0, 6), [(1.1, 7), (1.2, 8)]
 
 
-class Play(changes.Play):
+class ThoroughPlay(changes.Play):
     def collect(self, once_released: object = None) -> None:
         super().collect(self.ask_for_the_unlisted)
 
@@ -44,6 +44,8 @@ class Play(changes.Play):
         decoded = {entry_id(it).hex(): decode_entry(it) for it in entries if not it.startswith(b"tally segments\n")}
         return {name: it for name, (kind, it) in decoded.items() if kind == "job"}
 
+
+class Play(ThoroughPlay):
     def search(self) -> None:
         super().search()
         for rule, held, what in logged_cases(self):
@@ -73,12 +75,18 @@ def logged_cases(s: Play) -> list[tuple[str, bool, str]]:
     asked: dict[int, set[str]] = defaultdict(set)
     for upload in r.uploads.values():
         asked[upload.slot] |= {it for it in upload.jobs if upload.slot in logged[it].slots}
-    paused = {slot // 24 for slot, jobs in asked.items() if jobs & urgent}
+    paused = {slot // 24 for name in urgent for slot in logged[name].slots}
     # A lead-in pauses the rest of the day on which it is created. Nothing can take back what phones had sent by then.
     created_at = min(e["at"] for e in events if e.get("status") == 200 and "pauses" in e.get("sql", ""))
     created = max(e["slot"] for e in events if e["event"] == "sealed" and e["at"] < created_at)
     spared = [slot for slot, jobs in asked.items() if jobs & ids and slot // 24 in paused and slot > created]
-    spared += [it.slot for it in r.uploads.values() if ids & set(it.jobs) and urgent & set(it.jobs)]
+    # In that hour, an offer may name the job only if it was logged before the pause, and phones soon get no such offer.
+    (shown_at,) = (e["at"] for e in events if e["event"] == "pause-shown")
+    later = {e["serial"] for e in events if e["event"] == "sealed" and e["at"] > shown_at}
+    logged_at = max(r.places[name] for name in urgent)
+    for it in r.uploads.values():
+        is_late = it.serial in later or r.places.get(it.offer, math.inf) > logged_at or urgent & set(it.jobs)
+        spared += [it.slot] * bool(is_late and it.slot // 24 in paused and ids & set(it.jobs))
     days = {slot // 24 for slot, jobs in asked.items() if jobs & ids}
     counted = Counter(
         slot
@@ -94,6 +102,7 @@ def logged_cases(s: Play) -> list[tuple[str, bool, str]]:
         ("amendments-take-over", not missed, f"every hour that was asked is released {missed}"),
         ("amendments-take-over", len(served) >= 3, "lead-in, job and amendment were all served"),
         ("pauses-end", bool(paused) and not spared, f"it is not asked on the paused days {paused}"),
+        ("pauses-end", any(jobs & urgent for jobs in asked.values()), "the pausing job is asked"),
         ("pauses-end", days | paused == set(range(min(days), max(paused) + 2)) | days, f"and is on all others {days}"),
     ]
     (lead_in,) = (job for job in ours.values() if len(job.slots) <= 24)
@@ -189,6 +198,11 @@ def teams(s: Play) -> None:
             race("ours", [SQL.format(epsilon, f"days = {days}") for epsilon, days in AMENDMENTS], amend=True)
             suffer(12, 12)
             race("urgent", [SQL.format(0.5, "days = 1, pauses = 'ours'")] * 2)
+            # A relay shows each offer for a minute.
+            s.clock.set(s.clock.now() + 120, speed=1)
+            s.saves("two minutes after the pause")
+            s.site.record("pause-shown")
+            s.saves("once the pause must show")
             suffer(18, 18, 18, 18, 18)
         finally:
             stopping.set()

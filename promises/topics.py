@@ -1,4 +1,4 @@
-"""Plays the scenarios of retries.py, settings.py, placements.py, nodes.py, apps.py, standbys.py and teams.py.
+"""Plays the scenarios of these files: retries, settings, placements, nodes, apps, standbys, teams, rollouts.
 
 target/outside-venv/bin/python promises/topics.py SCENARIO      from the repository's root; with none, it lists them
 """
@@ -17,12 +17,13 @@ import nodes
 import placements
 import play
 import retries
+import rollouts
 import settings
 import standbys
 import teams
 
 SCENARIOS: dict[str, Any] = apps.SCENARIOS | placements.SCENARIOS | retries.SCENARIOS | settings.SCENARIOS
-SCENARIOS |= nodes.SCENARIOS | standbys.SCENARIOS | teams.SCENARIOS
+SCENARIOS |= nodes.SCENARIOS | standbys.SCENARIOS | teams.SCENARIOS | rollouts.SCENARIOS
 
 
 def main(name: str) -> bool:
@@ -30,7 +31,7 @@ def main(name: str) -> bool:
     folder = Path(os.environ.get("TALLY_RUNS", "target/promises")).absolute() / name
     shutil.rmtree(folder, ignore_errors=True)
     play.SCENARIOS[name] = SCENARIOS[name]
-    kind = next((it.Play for it in (placements, standbys, teams) if name in it.SCENARIOS), changes.Play)
+    kind = next((it.Play for it in (placements, rollouts, standbys, teams) if name in it.SCENARIOS), changes.Play)
     kind(name, folder, Path(os.environ.get("TALLY_BIN", "target/release")).absolute() / "tally").play()
     return bool(check.check(folder))
 

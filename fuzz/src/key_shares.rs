@@ -1,7 +1,8 @@
-//! ML-KEM in vector lanes, against RustCrypto's.
+//! ML-KEM in vector lanes, against RustCrypto's, and X25519 against aws-lc's.
 
 use key_exchange::ml_kem::{KEY_BYTES, Key, Lanes};
 use ml_kem::ml_kem_768::EncapsulationKey;
+use x25519_batch::{Backend, Secret};
 
 /// Keys, each followed by its message. An input has room for three, so its length says how many more lanes repeat them.
 pub fn encapsulations(input: &[u8]) -> bool {
@@ -17,6 +18,19 @@ pub fn encapsulations(input: &[u8]) -> bool {
         let ours = lanes.encapsulate_all(&keys, &messages);
         let ours = ours.iter().map(|it| it.as_ref().map(|it| (it.ciphertext.into(), (*it.shared).into())));
         assert_eq!(Vec::from_iter(ours), theirs);
+    }
+    theirs.iter().any(Option::is_some)
+}
+
+/// Secrets, each followed by its peer. The input's length says how many of them to take.
+pub fn exchanges(input: &[u8]) -> bool {
+    let pairs = input.as_chunks().0.as_chunks().0.iter().take(3 + input.len() % 9);
+    let (secrets, peers): (Vec<[u8; 32]>, Vec<_>) = pairs.map(|[secret, peer]| (*secret, *peer)).unzip();
+    let theirs = |(secret, peer): (Secret, _)| Some((secret.public(), secret.agree(peer)?));
+    let theirs = Vec::from_iter(secrets.iter().map(Secret::new).zip(&peers).map(theirs));
+    for backend in Backend::supported() {
+        let ours = backend.exchange_all(&secrets, &peers).into_iter();
+        assert_eq!(Vec::from_iter(ours.map(|it| it.map(|it| (it.public, it.shared)))), theirs);
     }
     theirs.iter().any(Option::is_some)
 }

@@ -65,6 +65,7 @@ const TARGETS: &[Target] = &[
     ("rsa-powers", signatures::power_seeds, signatures::powers),
     ("rsa-signing", signatures::signing_seeds, signatures::signing),
     ("ml-kem", key_shares::seeds, key_shares::encapsulations),
+    ("x25519", key_shares::seeds, key_shares::exchanges),
     ("node-requests", nodes::request_seeds, nodes::requests),
     ("node-counts", nodes::count_seeds, nodes::counts),
     ("records", uploads::record_seeds, uploads::records),

@@ -90,6 +90,9 @@ def expression(written):
             return lambda *row: None if (value := inner(*row)) is None else int(value in values)
         case [("between", [inner, low, high])]:
             return of_integer(inner, lambda n: int((low is None or low <= n) and (high is None or n <= high)))
+        case [("less", [left, right])]:
+            left, right = of_integer(left, int), of_integer(right, int)
+            return lambda *row: None if None in (a := left(*row), b := right(*row)) else int(a < b)
         case [("not", test)]:
             return of_integer(test, lambda n: int(not n))
         case [("clamp", [inner, int(low), int(high)])]:

@@ -40,7 +40,7 @@ def test_the_tour_exercises_and_keeps(good, rule):
     ]
 
 
-def test_fl12_the_proxies_prove_every_key_that_is_asked_for(good):
+def test_the_proxies_prove_every_key_that_is_asked_for(good):
     assert [tapped.unproved for tapped in good.events["tapped"]] == [[]]
 
 

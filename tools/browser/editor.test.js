@@ -102,3 +102,27 @@ browse("a job that was retired is refused before anyone is asked to confirm it",
   await see(page.getByRole("alert"), "logged and retired");
   assert.ok(await createButton(page).isDisabled());
 });
+
+browse("a misspelt FROM is the word that is marked, and the hint names it", async (page) => {
+  await openEditor(page);
+  await page.getByLabel("SQL").fill("SELECT WITH DIFFERENTIAL_PRIVACY region, COUNT(*) AS n FORM warnings GROUP BY region");
+  await see(page.getByRole("alert"), "check the spelling of FROM");
+  assert.equal(await page.getByRole("alert").locator("mark").innerText(), "FORM");
+  assert.ok(await createButton(page).isDisabled());
+});
+
+browse("the longest name leaves its job's budget on the screen", async (page) => {
+  const name = "W".repeat(100);
+  await openEditor(page);
+  await page.getByLabel("Name").fill(name);
+  await page.getByLabel("SQL").fill("SELECT WITH DIFFERENTIAL_PRIVACY COUNT(*) AS uploads FROM check_ins");
+  page.once("dialog", (dialog) => dialog.accept());
+  await createButton(page).click();
+  await see(page, "is in the public ledger");
+  for (const width of [1024, 1440]) {
+    await page.setViewportSize({ width, height: 800 });
+    const box = await page.getByRole("row", { name }).getByText(/spent/).first().boundingBox();
+    assert.ok(box.x >= 0 && box.x + box.width <= width, `at ${width} it ends at ${box.x + box.width}`);
+  }
+  await inspect(page, "jobs-long-name");
+});

@@ -1,5 +1,5 @@
 // A front says that phones held back 77% of their answers to the job "census".
-// `ops/cli/tests/attacks/answers.rs` plays it, and says what the page must show in place of that share.
+// `ops/cli/tests/attacks/answers/` plays it, and says what the page must show in place of that share.
 
 import assert from "node:assert/strict";
 

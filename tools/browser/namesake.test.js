@@ -1,5 +1,5 @@
 // A front lists, under the name "census", the releases of a job in which each warning counts as 54,321.
-// `ops/cli/tests/attacks/answers.rs` plays it, and says which job it gives for that name.
+// `ops/cli/tests/attacks/answers/` plays it, and says which job it gives for that name.
 
 import assert from "node:assert/strict";
 

@@ -1,4 +1,4 @@
-// The operator has forged the only release of each job in JOBS. `ops/cli/tests/attacks/answers.rs` plays him.
+// The operator has forged the only release of each job in JOBS. `ops/cli/tests/attacks/answers/` plays him.
 
 import assert from "node:assert/strict";
 

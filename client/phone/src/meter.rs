@@ -309,7 +309,7 @@ mod tests {
     }
 
     #[test]
-    fn pv8b_narrow_charges_from_before_an_update_are_remembered_from_the_end_of_their_release() {
+    fn narrow_charges_from_before_an_update_are_remembered_from_the_end_of_their_release() {
         assert!(held_back_after(|meter| meter) > 0);
         assert_eq!(held_back_after(Meter::redated), 0);
     }

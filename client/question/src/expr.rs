@@ -49,6 +49,8 @@ pub enum Expr {
     In(Box<Expr>, Vec<Value>),
     /// Whether it is an integer between these two, both included. An end that is not given is open.
     Between(Box<Expr>, Option<i64>, Option<i64>),
+    /// Whether the first integer is less than the second. Only the third [edition](crate::Question::edition) has this.
+    Less(Box<Expr>, Box<Expr>),
     /// Whether the test fails.
     Not(Box<Expr>),
     /// Whether all of these hold.
@@ -106,6 +108,7 @@ impl Expr {
                 let range = low.unwrap_or(i64::MIN)..=high.unwrap_or(i64::MAX);
                 range.contains(&inner.integer(row, earlier)?).into()
             }
+            Self::Less(left, right) => (left.integer(row, earlier)? < right.integer(row, earlier)?).into(),
             Self::Not(test) => (!test.holds(row, earlier)?).into(),
             Self::And(tests) => (!any_is(false, tests, row, earlier)?).into(),
             Self::Or(tests) => any_is(true, tests, row, earlier)?.into(),
@@ -138,6 +141,7 @@ impl Expr {
                 | Self::Not(inner)
                 | Self::Clamp(inner, ..)
                 | Self::First(_, inner) => nodes.push(inner),
+                Self::Less(left, right) => nodes.extend([&**left, right]),
                 Self::And(tests) | Self::Or(tests) => nodes.extend(tests),
                 Self::Case(cases) => nodes.extend(cases.iter().flat_map(|(test, result)| [test, result])),
             }
@@ -160,10 +164,19 @@ impl Expr {
                     .filter(|it| Some(*it) != of_table)
                     .collect()
             }
-            Self::Value(_) | Self::In(..) | Self::Between(..) | Self::Not(_) | Self::And(_) | Self::Or(_) => {
-                Vec::new()
-            }
+            Self::Value(_)
+            | Self::In(..)
+            | Self::Between(..)
+            | Self::Less(..)
+            | Self::Not(_)
+            | Self::And(_)
+            | Self::Or(_) => Vec::new(),
         }
+    }
+
+    /// Whether it compares anything with other than a constant.
+    pub fn compares_columns(&self) -> bool {
+        self.nodes().into_iter().any(|it| matches!(it, Self::Less(..)))
     }
 
     /// The columns that it reads, perhaps more than once each.

@@ -68,6 +68,7 @@ impl Hints {
             | Expr::Not(inner)
             | Expr::Clamp(inner, ..)
             | Expr::First(_, inner) => self.open(inner, is_of_function),
+            Expr::Less(left, right) => [left, right].into_iter().for_each(|it| self.open(it, is_of_function)),
             Expr::And(tests) | Expr::Or(tests) => {
                 tests.iter_mut().for_each(|it| self.open(it, is_of_function))
             }

@@ -161,10 +161,13 @@ impl Question {
 
     /// The first edition of the language that has all its members. An SDK of an earlier one skips it. Version 0.1 has the first.
     pub fn edition(&self) -> u32 {
+        let steps = self.steps.iter().flat_map(|it| &it.filter);
+        let mut exprs = self.filter.iter().chain(self.select.values()).chain(steps);
         match () {
             () if self.least_edition.is_some() => 3,
             () if self.has_means() || self.has_units() || !self.beside.is_empty() || self.has_steps() => 3,
             () if self.rollout.is_some() || !self.attach.is_empty() => 3,
+            () if exprs.any(Expr::compares_columns) => 3,
             () if self.sample.is_some() || self.whole_days => 2,
             () => 1,
         }

@@ -23,6 +23,7 @@ impl fmt::Display for Expr {
             Self::Between(inner, Some(low), None) => write!(f, "{inner} is at least {low}"),
             Self::Between(inner, None, Some(high)) => write!(f, "{inner} is at most {high}"),
             Self::Between(inner, None, None) => write!(f, "{inner} is known"),
+            Self::Less(left, right) => write!(f, "{} is less than {}", nested(left), nested(right)),
             Self::Not(test) => match &**test {
                 Self::In(inner, values) if values.is_empty() => write!(f, "{inner} is known"),
                 Self::In(inner, values) => write!(f, "{inner} is not {}", joined(values, " or ")),

@@ -710,7 +710,7 @@ mod tests {
     }
 
     #[test]
-    fn ap6_a_folder_stays_where_it_was_though_its_path_comes_to_mean_another() {
+    fn a_folder_stays_where_it_was_though_its_path_comes_to_mean_another() {
         let parent = tempfile::tempdir().unwrap();
         let link = parent.path().join("here");
         std::os::unix::fs::symlink(".", &link).unwrap();

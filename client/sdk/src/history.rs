@@ -231,14 +231,14 @@ mod tests {
     }
 
     #[test]
-    fn pv1_an_answer_that_lacks_only_its_narrow_counts_is_shown_as_sent() {
+    fn an_answer_that_lacks_only_its_narrow_counts_is_shown_as_sent() {
         let Upload { text, jobs, .. } = Upload::of(&disclosure(0, vec![answer("warnings", true)]), None);
         assert!(text.contains("warnings 1") && !text.contains("held its answer back"), "{text}");
         assert!(!jobs[0].held_back);
     }
 
     #[test]
-    fn ap11_no_flipped_bit_makes_the_history_say_what_is_false_or_costs_another_upload() {
+    fn no_flipped_bit_makes_the_history_say_what_is_false_or_costs_another_upload() {
         let parent = tempfile::tempdir().unwrap();
         let folder = Folder::claim(parent.path().join("tally")).unwrap();
         for slot in [24, 48] {

@@ -293,7 +293,7 @@ mod tests {
     }
 
     #[test]
-    fn pv5_a_check_in_does_not_wait_for_a_model_that_is_being_loaded() {
+    fn a_check_in_does_not_wait_for_a_model_that_is_being_loaded() {
         let mut world = World::new([]);
         world.offer.models = vec![world.log_model(1, b"weights")];
         let (parent, tally, _) = test_app::open(world);

@@ -7,7 +7,7 @@
 //! - No run is shared while an upload of an earlier shared run is pending, so no upload is seen beside two fetches.
 //!
 //! Whatever either server delays or refuses, he learns only that the account was awake then, as were all who uploaded within the
-//! run's spare time. See `journal/bug-s10-one-run-a-day.md`.
+//! run's spare time. See `journal/bugs/s10-one-run-a-day.md`.
 
 use std::{io, panic::resume_unwind, thread, time::Duration};
 

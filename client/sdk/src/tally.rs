@@ -79,7 +79,12 @@ impl Tally {
     ) -> Result<Self, TallyError> {
         let (config, schema) = deployment.configure(&schema, encapsulate)?;
         let (given, mut folder) = (&folder, Folder::claim((&folder).into())?);
-        folder.vault = if vault.is_some() { vault } else { vault_in_home(&mut folder, given)? };
+        folder.vault = match vault {
+            // A sandbox's days leap ahead, and a vault would hold the device to the last of them, in any deployment.
+            _ if deployment.is_sandbox => None,
+            None => vault_in_home(&mut folder, given)?,
+            own => own,
+        };
         let mut phone = Phone::open(config.clone(), folder.clone())?;
         if deployment.is_sandbox {
             phone.backdate_installation()?;

@@ -174,7 +174,7 @@ mod tests {
     }
 
     #[test]
-    fn ap3_a_folder_has_one_vault_however_it_is_spelt_moved_or_reinstalled() {
+    fn a_folder_has_one_vault_however_it_is_spelt_moved_or_reinstalled() {
         let home = tempfile::tempdir().unwrap();
         let path = |name| home.path().join(name);
         let vault = |name| default_vault(home.path(), &path(name)).unwrap();
@@ -188,13 +188,13 @@ mod tests {
     }
 
     #[test]
-    fn dl15_a_home_that_can_hold_no_vault_gives_none() {
+    fn a_home_that_can_hold_no_vault_gives_none() {
         let parent = tempfile::tempdir().unwrap();
         assert!(default_vault(Path::new("/dev/null"), &parent.path().join("app")).is_none());
     }
 
     #[test]
-    fn k4c_with_no_home_a_folder_that_is_moved_aside_and_back_shares_a_vault_with_the_one_in_its_place() {
+    fn with_no_home_a_folder_that_is_moved_aside_and_back_shares_a_vault_with_the_one_in_its_place() {
         for home in [None, Some(Path::new("/dev/null"))] {
             let parent = tempfile::tempdir().unwrap();
             let set_mode = |mode| fs::set_permissions(&parent, PermissionsExt::from_mode(mode)).unwrap();
@@ -216,7 +216,7 @@ mod tests {
     }
 
     #[test]
-    fn ph72_with_no_home_a_folder_whose_parent_is_moved_aside_and_back_keeps_the_newer_vault() {
+    fn with_no_home_a_folder_whose_parent_is_moved_aside_and_back_keeps_the_newer_vault() {
         let disk = tempfile::tempdir().unwrap();
         let [data, aside] = ["data", "aside"].map(|name| disk.path().join(name));
         let vault = || {
@@ -234,7 +234,7 @@ mod tests {
     }
 
     #[test]
-    fn ph84_with_no_home_a_vault_that_is_lower_down_is_found_after_a_reinstall() {
+    fn with_no_home_a_vault_that_is_lower_down_is_found_after_a_reinstall() {
         let disk = tempfile::tempdir().unwrap();
         let (data, app) = (disk.path().join("data"), disk.path().join("data/app"));
         DirBuilder::new().mode(0o700).create(&data).unwrap();
@@ -245,7 +245,7 @@ mod tests {
     }
 
     #[test]
-    fn ph83_with_no_home_no_vault_is_in_another_users_folder() {
+    fn with_no_home_no_vault_is_in_another_users_folder() {
         let disk = tempfile::tempdir().unwrap();
         let data = disk.path().join("data");
         DirBuilder::new().mode(0o700).create(&data).unwrap();
@@ -258,7 +258,7 @@ mod tests {
     }
 
     #[test]
-    fn ap32_a_default_vault_that_takes_no_more_writes_gives_none() {
+    fn a_default_vault_that_takes_no_more_writes_gives_none() {
         let home = tempfile::tempdir().unwrap();
         let app = home.path().join("app");
         default_vault(home.path(), &app).unwrap().write(b"used".into()).unwrap();

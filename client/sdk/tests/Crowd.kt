@@ -52,7 +52,12 @@ fun live(deployment: Deployment, credential: String) {
     events.tally.testBackdateInstallation()
     val first = events.tally.doDailyWork(issuer)
     check(first.tokens != null && first.checkIn == null && first.secondsUntilNextRun > 0u) { "a first launch did $first" }
-    if (first.tokens?.code != "stocked") persist({ events.tally.fetchTokens(issuer) }) { it.code == "stocked" }
+    if (first.tokens?.code != "stocked") {
+        // The daily work must be done with today's fetch. Otherwise, late in a token's days, it makes one beside the check-in.
+        val last = persist({ events.tally.doDailyWork(issuer).tokens }) { it == null || it.code == "stocked" }
+        // Only a phone that holds today's token is told `busy`.
+        if (last == null) persist({ events.tally.fetchTokens(issuer) }) { it.code in setOf("stocked", "busy") }
+    }
 
     events.phone.describe(modelVersion = 2, appVersion = 6, Platform.ANDROID, Language.PT, Region.PT)
     val warnings = List(3) { events.warnings.record(LinkCategory.SHORTENER, Sender.STRANGER, score = 7) }

@@ -192,13 +192,13 @@ class Phones(unittest.TestCase):
             address = deaf.getsockname()
             self.assertRaises(HttpsError.NotSent, https(DEPLOYMENT).send, request)
 
-    def test_ap7_an_interruption_during_a_request_reaches_the_app(self):
+    def test_an_interruption_during_a_request_reaches_the_app(self):
         for interruption in KeyboardInterrupt, SystemExit:
             tally = opened(tempfile.mkdtemp(), DEPLOYMENT, SCHEMA, Meddler())
             with mock.patch("http.client.HTTPSConnection", side_effect=interruption):
                 self.assertRaises(interruption, tally.check_in)
 
-    def test_dl13_a_server_that_takes_no_connection_is_passed_over(self):
+    def test_a_server_that_takes_no_connection_is_passed_over(self):
         request = Request(path="/v1/view/0", body=None, content_type="", max_response_bytes=1 << 22)
         with socket.socket() as deaf, mock.patch.object(connection, "_FAILOVER_SECONDS", 120):
             deaf.bind(("127.0.0.1", 0))

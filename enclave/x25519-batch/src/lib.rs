@@ -16,10 +16,7 @@
 
 mod vector;
 
-use std::{
-    cell::LazyCell,
-    iter::{repeat, zip},
-};
+use std::{cell::LazyCell, iter::zip};
 
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use zeroize::Zeroizing;
@@ -35,13 +32,6 @@ pub type Shared = Zeroizing<[u8; 32]>;
 /// A scalar, and the point to multiply by it.
 type Pair<'a> = (&'a [u8; 32], &'a Point);
 
-/// The point whose multiples are public keys.
-const BASE: Point = {
-    let mut nine = [0; 32];
-    nine[0] = 9;
-    nine
-};
-
 /// Our side of a key exchange whose secret is used once.
 pub struct Exchange {
     /// For the peer.
@@ -54,8 +44,8 @@ pub struct Exchange {
 /// `None` for a peer of low order. Panics unless there are as many secrets as peers.
 ///
 /// Any number will do, since what would not pay in vectors is done singly. Two peers pay with IFMA, and three with
-/// AVX2. Multiples of four are cheapest: against 34 to 36 µs for one alone, each then costs 11 with IFMA and 22 with
-/// AVX2. Read the results in place, as for [`Secret::agree_all`].
+/// AVX2. Multiples of four are cheapest: against 34 to 36 µs for one alone, each then costs 7 to 13 with IFMA
+/// and 17 to 22 with AVX2. Read the results in place, as for [`Secret::agree_all`].
 pub fn exchange_all(secrets: &[[u8; 32]], peers: &[Point]) -> Vec<Option<Exchange>> {
     Backend::quickest().exchange_all(secrets, peers)
 }
@@ -121,8 +111,8 @@ impl Backend {
     pub fn agree_all(self, secret: &Secret, peers: &[Point]) -> Vec<Option<Shared>> {
         let mut shared = Vec::with_capacity(peers.len());
         if let Some(vectors) = self.0 {
-            let together = &peers[..vectors.worthwhile(peers.len(), 1)];
-            vectors.multiply(together.iter().map(|peer| (&**secret.scalar, peer)), &mut shared);
+            let together = &peers[..vectors.worthwhile(peers.len())];
+            vectors.multiply(together.iter().map(|peer| (&**secret.scalar, peer)), &[], &mut shared);
         }
         let rest = &peers[shared.len()..];
         shared.extend(rest.iter().map(|peer| secret.agree(peer)));
@@ -132,13 +122,13 @@ impl Backend {
     /// See [`exchange_all`].
     pub fn exchange_all(self, secrets: &[[u8; 32]], peers: &[Point]) -> Vec<Option<Exchange>> {
         assert_eq!(secrets.len(), peers.len(), "each peer needs a secret of its own");
-        // The shared secrets of the first `together` peers, and then perhaps their public keys.
+        // The shared secrets of the first `together` peers, and then every public key.
         let (mut results, mut together) = (Vec::with_capacity(2 * peers.len()), 0);
         if let Some(vectors) = self.0 {
-            together = vectors.worthwhile(peers.len(), 1 + usize::from(vectors.makes_public_keys));
-            let secrets = &secrets[..together];
-            let publics = zip(secrets, repeat(&BASE)).filter(|_| vectors.makes_public_keys);
-            vectors.multiply(zip(secrets, peers).chain(publics), &mut results);
+            together = vectors.worthwhile(peers.len());
+            // With no ladder to share an inversion with, aws-lc is quicker.
+            let scalars = if together == 0 { &[] } else { secrets };
+            vectors.multiply(zip(&secrets[..together], peers), scalars, &mut results);
         }
         let (shared, publics) = results.split_at(together);
         let exchange = |at: usize| {

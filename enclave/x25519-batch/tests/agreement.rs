@@ -160,3 +160,23 @@ fn each_exchange_uses_its_own_secret() {
         }
     }
 }
+
+/// Public keys come from a table, so each of its entries is tried with both signs, in each lane. So are the RFC's keys.
+#[test]
+fn every_digit_in_every_place_gives_the_right_public_key() {
+    let mut secrets = vec![[0; 32], [0xff; 32]];
+    for (place, digit) in (0..63).flat_map(|place| (0..16u8).map(move |digit| (place, digit))) {
+        secrets.push(point(&(BigUint::from(digit) << (3 + 4 * place))));
+    }
+    let nine = point(&9u8.into());
+    let mut expected = Vec::from_iter(secrets.iter().map(|it| x25519_dalek::x25519(*it, nine)));
+    secrets.push(bytes("77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a"));
+    expected.push(bytes("8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a"));
+    secrets.push(bytes("5dab087e624a8a4b79e17f8b83800ee66f3bb1292618b6fd1c2f8b27ff88e0eb"));
+    expected.push(bytes("de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f"));
+    for (backend, skipped) in Backend::supported().flat_map(|backend| (0..8).map(move |n| (backend, n))) {
+        let exchanges = backend.exchange_all(&secrets[skipped..], &vec![nine; secrets.len() - skipped]);
+        let publics = Vec::from_iter(exchanges.iter().flatten().map(|it| it.public));
+        assert!(publics == expected[skipped..], "{}", backend.name());
+    }
+}

@@ -195,9 +195,9 @@ impl Load {
         })
     }
 
-    /// Has its phones retry with a backoff until they are saved, as real ones do.
+    /// Has its phones pick any relay, and retry with a backoff until they are saved, as real ones do.
     pub fn with_backoff(self) -> Self {
-        Self { retries: Retries::Backoff, ..self }
+        Self { retries: Retries::Backoff, route: self.route.wandering(), ..self }
     }
 
     pub async fn connect(self) -> Result<Rc<Ready>> {

@@ -26,6 +26,7 @@ pub(crate) struct Route {
     dialer: Dialer,
     fronts: Vec<Front>,
     current: Cell<usize>,
+    wanders: bool,
 }
 
 struct Front {
@@ -48,7 +49,18 @@ impl Route {
         let connections = if mode == Mode::Pooled { MAX_CONNECTIONS } else { 0 };
         let shared = |_| Shared { connection: Pool::new(1), streams: Cell::new(0) };
         let front = |address| Front { address, shared: (0..connections).map(shared).collect() };
-        Self { dialer, fronts: addresses.into_iter().map(front).collect(), current: Cell::new(0) }
+        Self {
+            dialer,
+            fronts: addresses.into_iter().map(front).collect(),
+            current: Cell::new(0),
+            wanders: false,
+        }
+    }
+
+    /// One that picks a front at random for each call, as phones do. Under overload, threads that keep to one gather at whichever
+    /// refuses them soonest, and leave the others idle.
+    pub fn wandering(self) -> Self {
+        Self { wanders: true, ..self }
     }
 
     /// Makes `call` on a shared connection, or else on the check-in's `own`, which it opens if need be.
@@ -66,7 +78,7 @@ impl Route {
     }
 
     async fn call_current(&self, own: &mut Option<Connection>, call: Call) -> io::Result<Reply> {
-        let tried = self.current.get();
+        let tried = if self.wanders { rand::random_range(0..self.fronts.len()) } else { self.current.get() };
         let reply = timeout(SILENCE, self.fronts[tried].call(&self.dialer, own, call)).await;
         let reply = reply.unwrap_or_else(|elapsed| Err(elapsed.into()));
         if reply.is_err() {

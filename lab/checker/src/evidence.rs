@@ -176,7 +176,14 @@ impl Evidence {
             Event::Limit(limit) => self.limit = Some(limit),
             Event::Job(job) => self.take_job(job)?,
             Event::Offer(offer) => define(&mut self.offers, offer.offer, offer)?,
-            Event::Key(key) => define(&mut self.keys, key.key, key)?,
+            Event::Key(key) => {
+                // A group that is added during the run has a higher number, and is a shard too.
+                let is_added =
+                    |group: &u32| self.shards.iter().any(|it| it < group) && !self.shards.contains(group);
+                let added = key.group.filter(is_added);
+                self.shards.extend(added);
+                define(&mut self.keys, key.key, key)?
+            }
             Event::Checkpoint(it) => define(&mut self.checkpoints, it.checkpoint, it)?,
             Event::Numbers(numbers) => define(&mut self.numbers, numbers.numbers, numbers)?,
             Event::Saw(saw) => {

@@ -187,7 +187,7 @@ mod tests {
     }
 
     #[test]
-    fn pv8_narrow_counts_leave_the_others_their_pace_and_are_remembered_from_the_end_of_their_release() {
+    fn narrow_counts_leave_the_others_their_pace_and_are_remembered_from_the_end_of_their_release() {
         let (job, first_day) = (long_job(), [(0, 4.0)]);
         let in_28_days = |today| (narrow_need(&job, today, &first_day) * 28.0 / 60.0).round();
         assert_eq!([0, 46, 47].map(in_28_days), [320.0, 320.0, 300.0]);

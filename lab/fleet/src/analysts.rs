@@ -7,10 +7,11 @@ use std::{
 
 use anyhow::Result;
 use checker::history::{Asked, Event, Reply, Saw};
-use front::api::{self, ReleaseStanding};
+use front::api::{self};
 use futures_util::{StreamExt, future::join_all, stream};
 use protocol::{GRACE_SECONDS, Slots, View, decode};
 use rand::{RngExt, seq::IndexedRandom};
+use results::ReleaseStanding;
 use tlog::Ed25519;
 use tokio::{
     sync::Semaphore,

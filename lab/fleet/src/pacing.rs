@@ -1,5 +1,5 @@
 //! Holding the clock at each hour until the cluster has caught up, so that what a run gets done does not depend on the
-//! machine's speed. See `journal/bug-ci2-the-clock-outran-the-servers.md`.
+//! machine's speed. See `journal/bugs/ci2-the-clock-outran-the-servers.md`.
 
 use std::{
     collections::BTreeMap,

@@ -11,11 +11,12 @@ use std::{
 use anyhow::{Context, Result, bail};
 use cli::job_file::{JobFile, read_schema};
 use deployment::{Binaries, Cluster, Options, Service, Shape, Topology, init};
-use front::api::{self, ReleaseReport, Role};
+use front::api::{self, Role};
 use platform::{Clock, ClockPlan};
 use privacy::Fraction;
 use protocol::{Entry, Job, ReleaseKind, Slot, Slots};
 use query::Schema;
+use results::ReleaseReport;
 use tokio::time::{sleep, timeout};
 use transport::{Bytes, Client, Method};
 
@@ -153,7 +154,7 @@ async fn end_day(day: Slots, jobs: &[Job], reader: &api::Client, plan: &Path) ->
 /// With its subtotals, and the rows that `HAVING` or `LIMIT` leave out, since one phone's seldom pass those.
 fn rows_of(report: &ReleaseReport) -> String {
     if report.every_row().next().is_none() {
-        return "No upload had a row for it.".into();
+        return "No upload had a row for it. If it reads actions, call testSettleWarnings() first.".into();
     }
     let heading = report.dimensions.iter().chain(report.columns.iter().map(|it| &it.name));
     let rows = report.every_row().map(|row| {

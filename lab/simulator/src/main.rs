@@ -61,7 +61,7 @@ struct Choices {
     /// Aim those rounds at the peers that the seed draws, such as the ledger, and not always at the first group
     // Off by default, so that a seed which is named with a round keeps its meaning. Turn it on for a campaign, whose
     // rounds then strike the ledger as often as drawn ones do. That gain was not measured. See
-    // journal/bug-z2-what-the-simulator-missed.md.
+    // journal/bugs/z2-what-the-simulator-missed.md.
     #[arg(long, requires = "round")]
     any_peers: bool,
     #[arg(long, hide = true)]

@@ -101,6 +101,18 @@ fn a_slot_that_is_counted_after_a_later_one_leaves_every_release_whole() {
 }
 
 #[test]
+fn a_counter_waits_longer_for_stores_that_all_read_slowly() {
+    passes("1 3 --scenario deployment --round slow-reads");
+}
+
+#[test]
+#[ignore = "a known issue, which takes minutes to show"]
+#[should_panic(expected = "no release comes while stores read slowly")]
+fn known_issue_sr1_a_release_comes_within_two_minutes_though_all_stores_read_slowly() {
+    passes("1 20 --scenario deployment --round slow-reads");
+}
+
+#[test]
 fn a_twin_of_one_node_loses_nothing() {
     passes("1 4 --scenario storm --round twin");
 }

@@ -111,14 +111,31 @@ pub fn loss_until(jobs: &[&CheckedJob], last: Day) -> Loss {
 ///
 /// Those are more than 28 if the phone's clock and witnessed time are on different sides of a midnight, since the meter
 /// dates a charge by the later of the two, and forgets it by the earlier.
-pub fn can_pass_the_limit(jobs: &[&CheckedJob], slots: Slots) -> bool {
+///
+/// A job costs nothing on a day when it was not offered, since it was paused, amended or retired.
+pub fn can_pass_the_limit(
+    jobs: &[&CheckedJob],
+    slots: Slots,
+    was_offered: impl Fn(&CheckedJob, Day) -> bool,
+) -> bool {
     let limits = Limits::default();
     let skews = [limits.max_staleness_seconds, limits.max_lead_seconds];
     let summed = METER_DAYS + skews.iter().map(|seconds| seconds.div_ceil(24 * 3600) as u32).sum::<u32>();
     let mut days = (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number));
     days.any(|day| {
         let period = days_until(day, summed);
+        let when_offered = |job: &&CheckedJob| {
+            let days = (period.start.day().0..period.end.day().0).map(Day);
+            let offered =
+                Vec::from_iter(days.filter(|it| it.slots().overlaps(job.slots) && was_offered(job, *it)));
+            let runs = offered.chunk_by(|day, next| day.0 + 1 == next.0);
+            let charged = runs
+                .map(|run| most_charged(job, Slots::starting(run[0].slots().start, 24 * run.len() as u32)));
+            most_charged(job, period).min(charged.sum())
+        };
+        // The first sum is much the quicker, and is never less.
         jobs.iter().map(|job| most_charged(job, period)).sum::<f64>() > limits.max_rho()
+            && jobs.iter().map(when_offered).sum::<f64>() > limits.max_rho()
     })
 }
 

@@ -1,7 +1,7 @@
 //! The ledger's private interface, as its followers and writers use it. Nothing that it answers is trusted.
 //!
-//! Every request but one carries the caller's token, and `ledger/src/permissions.rs` says what each role may do.
-//! A front's writes have daily quotas (`ledger/src/quotas.rs`), past which the answer is 429.
+//! Every request but one carries the caller's token, and `ledger/src/api/permissions.rs` says what each role may do.
+//! A front's writes have daily quotas (`ledger/src/log/quotas.rs`), past which the answer is 429.
 //! A replica that cannot answer says 503, and the next is tried. So it is after any refusal that may be that replica's alone.
 //!
 //! | Request | Answer |

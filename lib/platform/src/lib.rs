@@ -6,6 +6,7 @@ mod addresses;
 mod authorities;
 mod clock;
 mod folder;
+mod idle;
 mod logging;
 mod lossy_writer;
 mod pem;
@@ -23,6 +24,7 @@ pub use folder::{
     DataFolder, create_folder, load_checked, read_if_present, remove_unfinished, rename_file, replace_file,
     replace_public_file,
 };
+pub use idle::idle_time;
 pub use logging::{dropped_log_lines, init_logging};
 pub use pem::read_pem;
 pub use pinned::pinned_tls;

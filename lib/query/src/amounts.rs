@@ -35,9 +35,13 @@ fn ends_unless_null(expr: &Expr, notes: &Notes) -> Option<(i64, i64)> {
         Expr::Case(cases) => {
             Set::of(reached(cases, notes).filter_map(|it| ends_unless_null(it, notes))).ends()?
         }
-        Expr::Value(_) | Expr::In(..) | Expr::Between(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_) => {
-            (0, 1)
-        }
+        Expr::Value(_)
+        | Expr::In(..)
+        | Expr::Between(..)
+        | Expr::Less(..)
+        | Expr::Not(_)
+        | Expr::And(_)
+        | Expr::Or(_) => (0, 1),
     })
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A phone uploads once in a UTC day, and sends all since its last upload. So whatever happens today, an upload holds the hours
 //! since midnight, and its phone's *backlog*: the hours from its last upload to that midnight. The log has how many phones
-//! uploaded in each hour of yesterday. See journal/bug-h21-rates-read-high-after-an-outage.md.
+//! uploaded in each hour of yesterday. See journal/bugs/h21-rates-read-high-after-an-outage.md.
 
 /// How many days before yesterday say what is usual.
 pub const USUAL_DAYS: u32 = 7;

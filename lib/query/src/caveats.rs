@@ -160,10 +160,12 @@ impl Caveat {
         job: &Job,
         slots: Slots,
         logged: impl Iterator<Item = &'a CheckedJob>,
+        was_offered: impl Fn(&CheckedJob, protocol::Day) -> bool,
     ) -> Option<Self> {
         let is_unmarked = job.budget.is_some() && !can_run_out(job);
-        (is_unmarked && admission::spending::can_pass_the_limit(&logged.collect::<Vec<_>>(), slots))
-            .then_some(Self::SharedLimit)
+        (is_unmarked
+            && admission::spending::can_pass_the_limit(&logged.collect::<Vec<_>>(), slots, was_offered))
+        .then_some(Self::SharedLimit)
     }
 
     /// Whether what a phone sends for `job` depends on how long ago it last uploaded.

@@ -176,7 +176,10 @@ impl Factor<'_> {
         let cuts: BTreeSet<u64> =
             even.chain(tested.iter().copied()).filter(|it| *it < size).chain([size]).collect();
         // A bucket that is the column's own value tells every value apart.
-        let is_told_apart = is_grouped_by || !self.buckets.is_empty() && size <= 64;
+        let mut nodes = self.tests.iter().chain(&self.buckets).flat_map(|expr| expr.nodes());
+        let is_compared =
+            nodes.any(|it| matches!(it, Expr::Less(..)) && it.columns().any(|name| name == column.name));
+        let is_told_apart = is_grouped_by || is_compared || !self.buckets.is_empty() && size <= 64;
         let mut runs: Vec<(Value, Band)> = Vec::new();
         for (&place, &next) in cuts.iter().zip(cuts.iter().skip(1)) {
             let count = (next - place) as f64;

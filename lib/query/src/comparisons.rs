@@ -26,7 +26,8 @@ pub(crate) enum Use {
     Operand,
     /// It holds unless it is 0.
     Test,
-    Compared(Rc<Comparison>),
+    /// With whether it is the first operand, which is compared with each of the others.
+    Compared(Rc<Comparison>, bool),
 }
 
 /// One comparison, and what has come to it so far.
@@ -46,6 +47,7 @@ struct Seen {
     column: usize,
     ends: (i64, i64),
     by: Rc<Comparison>,
+    is_first: bool,
 }
 
 impl Use {
@@ -53,12 +55,13 @@ impl Use {
     pub fn of_operands(&self, operation: &str, count: usize) -> Vec<Self> {
         let name = operation.strip_prefix("NOT ").unwrap_or(operation);
         let numbers = BTreeSet::from_iter((name == "CAST AS BOOL").then_some(0)).into();
-        let compared = Self::Compared(Rc::new(Comparison { numbers, ..Comparison::default() }));
+        let comparison = Rc::new(Comparison { numbers, ..Comparison::default() });
+        let compared = |at: usize| Self::Compared(comparison.clone(), at == 0);
         let of = |at: usize| match name {
             "IF" | "CASE" if at.is_multiple_of(2) && at + 1 < count => Self::Test,
-            "CASE OF" if at == 0 || !at.is_multiple_of(2) && at + 1 < count => compared.clone(),
+            "CASE OF" if at == 0 || !at.is_multiple_of(2) && at + 1 < count => compared(at),
             _ if CHOOSING.contains(&name) => self.clone(),
-            _ if COMPARING.contains(&name) => compared.clone(),
+            _ if COMPARING.contains(&name) => compared(at),
             _ if LOGIC.contains(&name) => Self::Test,
             _ => Self::Operand,
         };
@@ -72,7 +75,7 @@ impl Use {
 
     /// `function`, whose results are noted if they are compared.
     pub fn noting(&self, function: Function) -> Function {
-        let Self::Compared(comparison) = self.clone() else { return function };
+        let Self::Compared(comparison, _) = self.clone() else { return function };
         Box::new(move |values| {
             let result = function(values);
             comparison.note(&result);
@@ -104,22 +107,35 @@ impl Comparisons {
         match used.clone() {
             Use::Operand => Box::new(move |values| nearest(&values[column])),
             Use::Test => {
-                self.0.push(Seen { column, ends, by: Rc::default() });
+                self.0.push(Seen { column, ends, by: Rc::default(), is_first: true });
                 Box::new(move |values| match &values[column] {
                     value if *value == nearest(value) => value.clone(),
                     beyond => Scalar::Bool(*beyond != Scalar::Number(0.0)),
                 })
             }
-            Use::Compared(by) => {
+            Use::Compared(by, is_first) => {
                 let (low, high) = by.shared.get().unwrap_or(ends);
                 by.shared.set(Some((low.max(least), high.min(most))));
-                self.0.push(Seen { column, ends, by: by.clone() });
+                self.0.push(Seen { column, ends, by: by.clone(), is_first });
                 Box::new(move |values| {
                     by.note(&nearest(&values[column]));
                     values[column].clone()
                 })
             }
         }
+    }
+
+    /// Whether a table with steps at these values beyond the range of `column` is right for any value. No table is, if that is
+    /// compared with another column that can be as far out.
+    pub fn are_followed(&self, column: usize, further: &BTreeSet<i64>) -> bool {
+        self.0.iter().filter(|it| it.column == column).all(|seen| {
+            let (least, most) = seen.ends;
+            let is_opposite = |it: &Seen| Rc::ptr_eq(&it.by, &seen.by) && it.is_first != seen.is_first;
+            let has_step = |it: &i64| (least..=most).contains(it) || further.contains(it);
+            !further.is_empty()
+                && !self.0.iter().any(|it| it.column != column && is_opposite(it))
+                && seen.by.numbers.borrow().iter().all(|it| has_step(it) && has_step(&(it + 1)))
+        })
     }
 
     /// The values beyond the range of a `column` at which a step may begin. The least stands for all below it too.

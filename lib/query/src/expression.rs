@@ -120,7 +120,7 @@ impl<'a> Table<'a> {
 
     /// Whether the job must provide for values of `column` that are beyond its range. An app can record those.
     pub fn can_be_beyond(self, column: &Column) -> bool {
-        self.rules == Rules::Present && !column.is_built_in() && matches!(column.values, Values::Range { .. })
+        self.rules >= Rules::Fourth && !column.is_built_in() && matches!(column.values, Values::Range { .. })
     }
 
     /// A test that some row could pass. One that none could would spend the whole budget on counting nothing.
@@ -128,6 +128,15 @@ impl<'a> Table<'a> {
         let test = true_when(self.test(sql)?);
         let is_hopeless = |column: &&Column| passing(&test, column).ends().is_none();
         match self.schema.columns(self.name).find(is_hopeless) {
+            Some(column @ Column { name, values: Values::Range { from, to }, .. })
+                if !column.is_built_in() =>
+            {
+                Err(SqlError::new(
+                    sql.span(),
+                    format!("no row could pass the tests of {name} with a value from {from} to {to}"),
+                    "some value in the column's range must pass; loosen them, or widen the range in the schema",
+                ))
+            }
             Some(column) => Err(SqlError::new(
                 sql.span(),
                 format!("no row could pass the tests of {}", column.name),
@@ -200,11 +209,24 @@ impl<'a> Table<'a> {
             return None;
         };
         let (from, to) = if function == "LEAST" { (from, to.min(end)) } else { (from.max(end), to) };
+        let expr = if self.rules == Rules::Present { self.with_nearer_ends(expr, from, to) } else { expr };
         (0..2).try_for_each(|_| self.budget.copy(&expr, inner)).ok().filter(|()| from < to)?;
-        let nearer = |low, high, end| (expr.clone().between(low, high), Expr::Value(Value::Integer(end)));
-        let cases =
-            vec![nearer(None, Some(from), from), nearer(Some(to), None, to), (Expr::ONE, expr.clone())];
-        Some(Typed::new(Expr::Case(cases), Values::Range { from, to }))
+        Some(Typed::new(clamped(expr, from, to), Values::Range { from, to }))
+    }
+
+    /// `expr`, which is to be clamped to `from` and `to`. Each column that it can give and that ends sooner is clamped first.
+    fn with_nearer_ends(self, expr: Expr, from: i64, to: i64) -> Expr {
+        let ends_sooner = |it: &&Column| {
+            let (least, most) = it.values.ends();
+            self.can_be_beyond(it) && expr.results().contains(&&*it.name) && (least > from || most < to)
+        };
+        let Some(column) = self.schema.columns(self.name).find(ends_sooner) else { return expr };
+        match expr {
+            Expr::Case(cases) => Expr::Case(
+                cases.into_iter().map(|(test, it)| (test, self.with_nearer_ends(it, from, to))).collect(),
+            ),
+            expr => clamped(expr, column.values.ends().0, column.values.ends().1),
+        }
     }
 
     /// A test that holds unless `sql` is NULL, and is NULL itself if so.
@@ -272,6 +294,14 @@ impl<'a> Table<'a> {
                 right,
             } if self.is_operand(left) && is_literal(right) || is_literal(left) && self.is_operand(right) => {
                 self.comparison(left, op, right)
+            }
+            Sql::BinaryOp {
+                left,
+                op: op @ (Op::Eq | Op::NotEq | Op::Lt | Op::LtEq | Op::Gt | Op::GtEq),
+                right,
+            } => return self.of_two_columns(left, op, right),
+            Sql::Between { expr, negated, low, high } if number(low).and(number(high)).is_none() => {
+                return Ok(self.between_columns(expr, low, high)?.map(|it| negated_if(*negated, it)));
             }
             Sql::In { expr, target, negated, .. } => {
                 let subquery =
@@ -347,6 +377,52 @@ impl<'a> Table<'a> {
                 None,
             )
         })
+    }
+
+    /// `None` unless both sides are integers that depend on the row, and one can be beyond its range. A table could not follow that.
+    fn of_two_columns(self, left: &Sql, op: &Op, right: &Sql) -> Result<Option<Expr>> {
+        if self.rules < Rules::Present
+            || is_literal(left)
+            || is_literal(right)
+            || !self.is_operand(left) && !self.is_operand(right)
+        {
+            return Ok(None);
+        }
+        let side = |sql| {
+            let Typed { expr, values, .. } = self.value(sql).ok()?;
+            (matches!(values, Values::Range { .. }) && expr.columns().next().is_some()).then_some(expr)
+        };
+        let Some((a, b)) = side(left).and_then(|a| Some((a, side(right)?))) else { return Ok(None) };
+        let seen = [a.results(), b.results()].concat();
+        if !self.schema.columns(self.name).any(|it| seen.contains(&&*it.name) && self.can_be_beyond(it)) {
+            return Ok(None);
+        }
+        self.budget.copy(&a, left)?;
+        self.budget.copy(&b, right)?;
+        let less = |a: &Expr, b: &Expr| Expr::Less(a.clone().into(), b.clone().into());
+        Ok(Some(match op {
+            Op::Lt => less(&a, &b),
+            Op::Gt => less(&b, &a),
+            Op::LtEq => less(&b, &a).negated(),
+            Op::GtEq => less(&a, &b).negated(),
+            Op::Eq => Expr::And(vec![less(&a, &b).negated(), less(&b, &a).negated()]),
+            _ => Expr::Or(vec![less(&a, &b), less(&b, &a)]),
+        }))
+    }
+
+    /// The same for `BETWEEN`, one of whose ends may be a number.
+    fn between_columns(self, operand: &Sql, low: &Sql, high: &Sql) -> Result<Option<Expr>> {
+        let ends = [(Op::GtEq, low), (Op::LtEq, high)];
+        let [above, below] = ends.each_ref().map(|(op, end)| self.of_two_columns(operand, op, end));
+        let found = [above?, below?];
+        if found == [None, None] {
+            return Ok(None);
+        }
+        let test = |(found, (op, end)): (Option<Expr>, (Op, &Sql))| {
+            let sql = || Sql::BinaryOp { left: operand.clone().into(), op, right: end.clone().into() };
+            found.map_or_else(|| self.test(&sql()), Ok)
+        };
+        Ok(Some(Expr::And(found.into_iter().zip(ends).map(test).collect::<Result<_>>()?)))
     }
 
     /// Whether phones compare `sql` with literals themselves. Any other comparison is tabulated whole, which is shorter, unless
@@ -431,6 +507,12 @@ pub(crate) fn between(expr: &Expr, (least, most): (i64, i64), low: Option<i64>, 
     } else {
         range(low, high)
     }
+}
+
+/// `expr`, or the nearer of `from` and `to` if it is not between them.
+fn clamped(expr: Expr, from: i64, to: i64) -> Expr {
+    let nearer = |low, high, end| (expr.clone().between(low, high), Expr::Value(Value::Integer(end)));
+    Expr::Case(vec![nearer(None, Some(from), from), nearer(Some(to), None, to), (Expr::ONE, expr)])
 }
 
 /// A test that holds unless `expr` is NULL, and is NULL itself if so.

@@ -1,7 +1,7 @@
 //! What an action does to a job if it comes after its warning has been counted.
 //!
 //! A later upload can only add to a count. So it adds nothing where the action would lower one, or move the warning to
-//! another cohort. See journal/bug-kd3-late-actions.md.
+//! another cohort. See journal/bugs/kd3-late-actions.md.
 
 use std::collections::BTreeSet;
 
@@ -68,13 +68,15 @@ fn has_actions(expr: &Expr) -> bool {
     expr.columns().any(|it| Action::COLUMNS.contains(&it))
 }
 
-/// Whether `test` holds of a warning before and after one more action. It is taken to, if `exprs` tell too many kinds apart.
+/// Whether `test` holds of a warning before and after one more action. It is taken to, if `exprs` tell too many kinds apart,
+/// or compare columns.
 fn in_some_warning(exprs: &[&Expr], test: impl Fn(&Tried<'_>, &Tried<'_>) -> bool) -> bool {
     let read = exprs.iter().flat_map(|it| it.columns()).filter(|it| !Action::COLUMNS.contains(it));
     let columns: Vec<_> = BTreeSet::from_iter(read).into_iter().map(|it| (it, kinds_of(it, exprs))).collect();
     let kinds = columns.iter().fold(1, |kinds: usize, (_, it)| kinds.saturating_mul(it.len()));
     let steps = steps();
-    kinds.saturating_mul(exprs.iter().copied().map(size).sum()) > MAX_WORK
+    exprs.iter().any(|it| it.compares_columns())
+        || kinds.saturating_mul(exprs.iter().copied().map(size).sum()) > MAX_WORK
         || (0..kinds).any(|mut number| {
             let others = &Vec::from_iter(columns.iter().map(|(name, values)| {
                 let value = values[number % values.len()].as_ref();

@@ -75,6 +75,7 @@ impl Limit {
                             .filter(|it| ends.is_some_and(|(low, high)| ends_with_range(it, low, high))),
                     );
                 }
+                Expr::Less(left, right) => integers.extend(left.results().into_iter().chain(right.results())),
                 Expr::Case(cases) => {
                     let inner = cases.iter().filter_map(|(_, result)| first_tested(result));
                     let pairs = first_tested(node)
@@ -143,7 +144,10 @@ impl Limit {
         let others = [
             (self.has_other == Some(true), "Later ones count its row in the cohort (other)."),
             (self.has_other == Some(false), "Its row is in no cohort."),
-            (self.is_paired, "A comparison with another column may miss how far beyond it is."),
+            (
+                self.is_paired,
+                "A comparison with another column may miss how far beyond it is, if an earlier release logged this job.",
+            ),
             (self.is_tested_for_one, "Only 1 passes the job's test of it, and not 2."),
             (
                 self.has_closed_test,

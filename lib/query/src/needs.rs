@@ -60,7 +60,12 @@ fn cover<'a>(expr: &'a Expr, wanted: bool, covered: &mut BTreeMap<&'a str, Vec<(
             cover(test, true, covered);
             cover(result, true, covered);
         }
-        Expr::Column(_) | Expr::In(..) | Expr::Between(..) | Expr::Clamp(..) | Expr::Case(_) => {
+        Expr::Column(_)
+        | Expr::In(..)
+        | Expr::Between(..)
+        | Expr::Less(..)
+        | Expr::Clamp(..)
+        | Expr::Case(_) => {
             expr.columns().for_each(|name| covered.entry(name).or_default().push((i64::MIN, i64::MAX)));
         }
     }

@@ -21,7 +21,8 @@ pub(crate) fn is_ever_null<'a>(
     if !may_be_null(expr, &|name| read.iter().any(|it| it.name == name && may_lack(it))) {
         return false;
     }
-    if read.iter().any(|it| it.values == Values::Domains) {
+    let compares_columns = [expr].into_iter().chain(filter).any(Expr::compares_columns);
+    if compares_columns || read.iter().any(|it| it.values == Values::Domains) {
         return true;
     }
     let values = |column: &&Column| {
@@ -70,6 +71,7 @@ pub(crate) fn may_be_null(expr: &Expr, is_optional: &dyn Fn(&str) -> bool) -> bo
         Expr::In(inner, _) | Expr::Between(inner, ..) | Expr::Not(inner) | Expr::Clamp(inner, ..) => {
             may_be_null(inner, is_optional)
         }
+        Expr::Less(left, right) => may_be_null(left, is_optional) || may_be_null(right, is_optional),
         Expr::And(terms) | Expr::Or(terms) => terms.iter().any(|term| may_be_null(term, is_optional)),
         Expr::Case(cases) => {
             let is_null = |(test, result): &(Expr, Expr)| {
@@ -86,6 +88,9 @@ pub(crate) fn needs(wanted: bool, test: &Expr, column: &str) -> bool {
     match test {
         Expr::In(inner, _) | Expr::Between(inner, ..) => {
             matches!(&**inner, Expr::Column(name) if name == column)
+        }
+        Expr::Less(left, right) => {
+            [left, right].iter().any(|it| matches!(&***it, Expr::Column(name) if name == column))
         }
         Expr::Not(inner) => needs(!wanted, inner, column),
         Expr::And(terms) | Expr::Or(terms) if matches!(test, Expr::And(_)) == wanted => {

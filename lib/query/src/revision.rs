@@ -22,12 +22,14 @@ use crate::{
 /// Those by which SQL is compiled.
 ///
 /// The earlier ones log nothing. Creating a job again must find the one that they made, or it would spend phones' privacy twice.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rules {
     /// Those of the second revision, less what it plainly misread.
     Second,
     /// It had no one rule for integers beyond their ranges, and no cohort for values that a job does not list.
     Third,
+    /// It compared two columns by a table, which cannot follow both beyond their ranges.
+    Fourth,
     Present,
 }
 

@@ -51,6 +51,7 @@ impl Steps {
         schema: &Schema,
         budget: &Budget,
         tabulated: &RefCell<BTreeSet<String>>,
+        rules: Rules,
     ) -> Result<Option<Self>> {
         let (at, distinct_at) = (statement.table.span, statement.distinct_phones.first().copied());
         let (is_of_days, written) = match statement.sequence.take() {
@@ -71,7 +72,11 @@ impl Steps {
         }
         let step = |(name, test): (Ident, Option<Sql>)| {
             let alias = statement.table_alias.as_ref().filter(|_| name.span == at);
-            step(Table::named(schema, &name, alias, budget, tabulated, Rules::Present)?, name.clone(), test)
+            step(
+                Table::named(schema, &name, alias, budget, tabulated, rules.max(Rules::Fourth))?,
+                name.clone(),
+                test,
+            )
         };
         let mut list = written.into_iter().map(step).collect::<Result<Vec<_>>>()?;
         if is_of_days {

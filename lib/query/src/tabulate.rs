@@ -113,13 +113,23 @@ impl<'a> Table<'a> {
             return Err(refusal(sql, "is of a column with too many values", "write the buckets with CASE"));
         }
         let beyond = match (self.rules, self.makes_labels && matches!(used, Use::Operand)) {
-            (Rules::Present, _) | (Rules::Third, false) => Beyond::Always,
+            (Rules::Present | Rules::Fourth, _) | (Rules::Third, false) => Beyond::Always,
             (Rules::Third, true) if columns.len() == 1 => Beyond::IfAlike,
             _ => Beyond::Never,
         };
         self.tabulated.borrow_mut().extend(columns.iter().map(|it| it.name.clone()));
         let further = vec![BTreeSet::new(); columns.len()];
-        Tabulation { sql, read, function, further, budget: self.budget, beyond }.whole()
+        let mut tabulation = Tabulation { sql, read, function, further, budget: self.budget, beyond };
+        let tree = tabulation.whole()?;
+        match tabulation.column_not_followed().filter(|_| self.rules == Rules::Present) {
+            None => Ok(tree),
+            Some(Column { name, .. }) => Err(refusal(
+                sql,
+                &format!("could be wrong if an app records {name} beyond its range"),
+                "compare it by =, <>, <, <=, >, >= or BETWEEN, with a whole number or a column, outside any function but IF, CASE \
+                 and COALESCE; = and <> take only a number in its range",
+            )),
+        }
     }
 
     /// Adds to `read` what `sql` does.
@@ -206,20 +216,28 @@ impl<'a> Table<'a> {
 impl<'a> Tabulation<'a, '_> {
     /// Working the table out shows what its columns are compared with. It then follows them that far beyond their ranges, if
     /// there is room.
-    fn whole(mut self) -> Result<Tree<'a>> {
+    fn whole(&mut self) -> Result<Tree<'a>> {
         self.budget.spend(self.cost(), self.sql)?;
         let mut tree = self.tree(&mut Vec::new())?;
         loop {
             let further = Vec::from_iter((0..self.further.len()).map(|at| self.read.comparisons.further(at)));
-            if replace(&mut self.further, further) == self.further || !self.budget.can_spare(self.cost()) {
-                return Ok(tree);
+            let followed = replace(&mut self.further, further);
+            if followed != self.further && self.budget.can_spare(self.cost()) {
+                self.budget.spend(self.cost(), self.sql)?;
+                if let Ok(wider) = self.tree(&mut Vec::new()) {
+                    tree = wider;
+                    continue;
+                }
             }
-            self.budget.spend(self.cost(), self.sql)?;
-            match self.tree(&mut Vec::new()) {
-                Ok(wider) => tree = wider,
-                Err(_) => return Ok(tree),
-            }
+            self.further = followed;
+            return Ok(tree);
         }
+    }
+
+    /// One that the [whole](Self::whole) table does not follow as far beyond its range as its results change.
+    fn column_not_followed(&self) -> Option<&'a Column> {
+        let is_short = |at: &usize| !self.read.comparisons.are_followed(*at, &self.further[*at]);
+        (0..self.further.len()).find(is_short).map(|at| self.read.columns[at])
     }
 
     fn cost(&self) -> usize {

@@ -411,6 +411,7 @@ pub(crate) fn in_terms_of(expr: &Expr, name: &dyn Fn(&Expr) -> Option<String>) -
         | Expr::Not(it)
         | Expr::Clamp(it, ..)
         | Expr::First(_, it) => vec![it],
+        Expr::Less(left, right) => vec![left, right],
         Expr::And(all) | Expr::Or(all) => all.iter_mut().collect(),
         Expr::Case(cases) => cases.iter_mut().flat_map(|(test, result)| [test, result]).collect(),
     };

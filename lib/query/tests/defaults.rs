@@ -561,7 +561,7 @@ fn notes_cannot_pass_a_job_off_as_one_that_measures_its_loss() {
     }
 }
 
-/// See journal/bug-kd14-a-few-very-busy-phones.md.
+/// See journal/bugs/kd14-a-few-very-busy-phones.md.
 #[test]
 #[should_panic(expected = "short, and unmarked")]
 fn known_issue_kd14_a_count_with_a_few_very_busy_phones_holds_or_is_marked() {

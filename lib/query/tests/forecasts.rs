@@ -219,7 +219,7 @@ fn a_job_is_marked_on_the_days_when_what_other_jobs_spent_can_make_phones_hold_b
     let mut held = 0;
     for day in 20..48 {
         let slots = Slots::starting(Slot(24 * day), 24);
-        let caveat = Caveat::shared_limit(&safe, slots, terms.iter().chain([&safe]));
+        let caveat = Caveat::shared_limit(&safe, slots, terms.iter().chain([&safe]), |_, _| true);
         assert!(day >= 28 || caveat.is_none(), "one term leaves room for it");
         let mut pay =
             |job| meter.pay(&Tariff::of(job, Slot(24 * day)).unwrap(), &at_every_bound(job), &limits);
@@ -258,7 +258,7 @@ fn a_job_is_marked_if_the_dear_end_of_a_long_release_can_make_phones_hold_back_f
         for day in 0..56 {
             let (job, slots) = (&jobs[day as usize / 28], Slots::starting(Slot(24 * day), 24));
             let paid = meter.pay(&Tariff::of(job, slots.start).unwrap(), &at_every_bound(job), &limits);
-            let is_marked = Caveat::shared_limit(job, slots, jobs.iter()).is_some();
+            let is_marked = Caveat::shared_limit(job, slots, jobs.iter(), |_, _| true).is_some();
             assert!(
                 paid.is_ok() || is_marked,
                 "{first}, {second}: {paid:?} on day {day}, and it has no mark"
@@ -284,10 +284,45 @@ fn a_job_is_marked_if_a_clock_on_the_other_side_of_midnight_can_make_phones_hold
             let (job, slots) = (&terms[day as usize / 28], Slots::starting(Slot(24 * day), 24));
             meter.read_clock(protocol::Day(day.saturating_add_signed(ahead[day as usize / 28])));
             let paid = meter.pay(&Tariff::of(job, slots.start).unwrap(), &at_every_bound(job), &limits);
-            let is_marked = Caveat::shared_limit(job, slots, terms.iter()).is_some();
+            let is_marked = Caveat::shared_limit(job, slots, terms.iter(), |_, _| true).is_some();
             assert!(paid.is_ok() || is_marked, "{ahead:?}: {paid:?} on day {day}, and it has no mark");
             held += u32::from(paid.is_err());
         }
         assert!(held > 0, "{ahead:?}");
+    }
+}
+
+#[test]
+fn a_paused_job_counts_towards_the_shared_limit_only_on_the_days_when_it_was_offered() {
+    let counting = |options: &str| {
+        job(&format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) COUNT(*) AS n FROM warnings")).0
+    };
+    for length in ["1d", "1w"] {
+        // Each takes most of what a phone allows in a day, so the second runs only while the first is paused.
+        let usual = counting(&format!("epsilon = 3.8, releases = '{length}', start = '1970-01-01'"));
+        let incident = counting("epsilon = 2.5, days = 14, start = '1970-01-04'");
+        for (paused, has_mark) in [(3..17, false), (0..0, true)] {
+            let was_offered = |job: &CheckedJob, day: protocol::Day| {
+                job.slots.overlaps(day.slots()) && (job.id() != usual.id() || !paused.contains(&day.0))
+            };
+            let (mut meter, limits, mut marked) = (Meter::default(), Limits::default(), false);
+            for day in (0..28).map(protocol::Day) {
+                for job in [&usual, &incident].into_iter().filter(|it| was_offered(it, day)) {
+                    let paid = meter.pay(
+                        &Tariff::of(job, day.slots().start).unwrap(),
+                        &at_every_bound(job),
+                        &limits,
+                    );
+                    let mark =
+                        Caveat::shared_limit(job, day.slots(), [&usual, &incident].into_iter(), was_offered);
+                    assert!(
+                        paid.is_ok() || mark.is_some(),
+                        "{length}: {paid:?} on {day:?}, and it has no mark"
+                    );
+                    marked |= mark.is_some();
+                }
+            }
+            assert_eq!(marked, has_mark, "{length}, {paused:?}");
+        }
     }
 }

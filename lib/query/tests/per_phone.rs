@@ -194,7 +194,7 @@ fn a_rate_per_phone_means_the_same_whatever_else_is_selected() {
 }
 
 #[test]
-fn an101_no_estimate_is_under_its_own_narrow_total() {
+fn no_estimate_is_under_its_own_narrow_total() {
     let (job, dice) = (job(SCHEMA, "", "COUNT(*) AS n FROM warnings"), &mut ChaCha8Rng::seed_from_u64(4));
     for truth in [1000.0, 5730.0, 30_000.0] {
         let (exact, mut errors) = (vec![truth, truth, truth, 0.0], Vec::new());

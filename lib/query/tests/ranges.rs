@@ -58,15 +58,13 @@ fn job(rest: &str) -> Result<CheckedJob, query::SqlError> {
     compile("a", &sql, &schema(), Slot(0)).map(|it| it.check_for(false).unwrap())
 }
 
-/// At most one of the three small columns is beyond its range, since no table can compare two that are.
 fn row(dice: &mut ChaCha8Rng) -> Row {
-    let wild = dice.random_range(1..COLUMNS.len());
     Row(std::array::from_fn(|at| {
         let (_, from, to) = COLUMNS[at];
-        let by = *[1, 1, 2, 3, 7, 2300, 1 << 40, i64::MAX - 5000].choose(dice).unwrap();
+        let by = *[1, 1, 2, 3, 7, 40, 2300, 1 << 40, i64::MAX - 5000].choose(dice).unwrap();
         let within = [from, to, dice.random_range(from..=to), dice.random_range(from..=to)];
         let beyond = [from - by, to + by];
-        let value = if (at == 0 || at == wild) && dice.random_bool(0.7) { &beyond[..] } else { &within };
+        let value = if dice.random_bool(0.6) { &beyond[..] } else { &within };
         dice.random_bool(0.92).then(|| Value::Integer(*value.choose(dice).unwrap()))
     }))
 }
@@ -186,7 +184,7 @@ fn drawn_sql_finds_what_sqlite_does_in_rows_beyond_their_ranges_and_names_each_l
     let rows = Vec::from_iter((0..ROWS).map(|_| row(&mut dice)));
     let mut jobs = Vec::new();
     for _ in 0..JOBS {
-        let columns = *[&[0][..], &[1], &[3], &[1, 2], &[1, 2, 3]].choose(&mut dice).unwrap();
+        let columns = *[&[0][..], &[1], &[3], &[0, 1], &[1, 2], &[1, 2, 3]].choose(&mut dice).unwrap();
         let Both(ours, theirs) = Drawing { dice: &mut dice, columns }.job();
         jobs.extend(job(&ours).ok().map(|job| (job, ours, theirs)));
     }
@@ -230,7 +228,7 @@ fn a_result_names_each_column_of_integers_that_the_app_gives_and_what_its_job_do
     assert_eq!(shown("COUNTIF(scans_seen > 1) FROM check_ins"), "");
     for (rest, words, has_them) in [
         ("COUNTIF(ms > 1000) FROM scans", "earlier versions of the SDK drop a value of ms", true),
-        ("COUNTIF(tries > drift) FROM scans", "A comparison with another column", true),
+        ("COUNTIF(tries > drift) FROM scans", "A comparison with another column", false),
         ("SUM(tries), SUM(drift) FROM scans", "A comparison with another column", false),
         ("COUNTIF(flagged = 1) FROM scans", "Only 1 passes", true),
         ("COUNTIF(flagged) FROM scans", "Only 1 passes", false),
@@ -257,12 +255,67 @@ fn a_logged_function_takes_the_nearer_end_or_else_its_result_says_that_it_may_no
     }
 }
 
-/// A question compares only with constants.
 #[test]
-#[should_panic(expected = "20 is not above 15")]
-fn known_issue_an96_two_columns_that_are_both_beyond_their_ranges_are_compared_as_they_are() {
-    let job = job("0 AS k, COUNTIF(tries > drift) AS n FROM scans GROUP BY k").unwrap();
-    let scan = Row([None, Some(20), Some(15), None].map(|it| it.map(Value::Integer)));
-    let question = job.question.parse::<Question>().unwrap().for_counting(&job);
-    assert!(counted(&job, &question, &scan).is_some(), "20 is not above 15");
+fn two_columns_are_compared_as_they_are_however_far_beyond_their_ranges() {
+    for (test, ms, tries, drift) in [
+        ("tries > drift", 10, 20, 15),
+        ("tries = drift", 10, 900, 900),
+        ("tries >= ms", 4000, 4000, 0),
+        ("ms BETWEEN tries AND 9000", 7300, 7000, 0),
+        ("COALESCE(drift, 0) < IF(ms > 10, tries, 0)", 11, 41, 40),
+    ] {
+        let job = job(&format!("0 AS k, COUNTIF({test}) AS n FROM scans GROUP BY k")).unwrap();
+        let scan = Row([Some(ms), Some(tries), Some(drift), None].map(|it| it.map(Value::Integer)));
+        let question = job.question.parse::<Question>().unwrap();
+        assert_eq!(counted(&job, &question.for_counting(&job), &scan), Some((0, 1)), "{test}");
+        assert_eq!(question.edition(), 3, "{test}");
+    }
+}
+
+#[test]
+fn a_table_that_cannot_follow_a_column_is_refused_with_a_form_that_works() {
+    let counting = |test: &str| job(&format!("COUNTIF({test}) FROM scans"));
+    let far = Vec::from_iter((1..20).map(|it| (10 * it).to_string())).join(", ");
+    for (refused, advised) in [
+        ("tries IS DISTINCT FROM drift".into(), "COALESCE(tries, 0) <> COALESCE(drift, 0)"),
+        ("ABS(IF(tries > drift, -1, 0)) = 1".into(), "IF(tries > drift, 1, 0) = 1"),
+        ("tries > DIV(ms, 100) * 0.5".into(), "tries > DIV(ms, 200)"),
+        (
+            format!("ABS(IF(tries IN (1, {far}), -1, 0)) = 1"),
+            "tries = 1 OR tries BETWEEN 10 AND 10 OR tries BETWEEN 20 AND 20",
+        ),
+    ] {
+        let refusal = counting(&refused).unwrap_err();
+        assert!(refusal.message.contains("beyond its range"), "{refusal}");
+        counting(advised).unwrap();
+    }
+    let refusal = counting("IF(tries <> 100, tries, 0) >= drift").unwrap_err();
+    assert!(refusal.hint.contains("= and <> take only a number in its range"), "{refusal}");
+    counting("IF(tries <> 1, tries, 0) >= drift").unwrap();
+    let question: Question = counting("tries - drift > 0").unwrap().question.parse().unwrap();
+    assert!(question.edition() < 3, "earlier SDKs answer arithmetic, which takes the nearer ends");
+}
+
+/// `two-columns.job` is what `tally sdk job` of `734a743d` made of this SQL.
+#[test]
+fn a_logged_table_of_two_columns_is_found_again_and_says_what_it_may_miss() {
+    let Ok(protocol::Entry::Job(logged)) = protocol::decode(include_bytes!("two-columns.job")) else {
+        panic!("it is a job")
+    };
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) COUNTIF(tries > drift) AS n FROM scans";
+    assert!(query::recompile(&logged, sql, &schema()).any(|it| it == logged));
+    assert!(explained(&logged).contains("A comparison with another column"));
+}
+
+#[test]
+fn a_plan_forecasts_a_comparison_of_columns_as_it_does_their_difference() {
+    let released = |test: &str| {
+        let job = job(&format!("tries, COUNT(*) FROM scans WHERE tries IS NOT NULL AND {test} GROUP BY 1"))
+            .unwrap();
+        query::plan(&job, &schema(), &query::Fleet::default()).unwrap().releases[0].cohorts_released
+    };
+    assert!(
+        released("drift > tries") > 4.0
+            && (released("drift > tries") - released("drift - tries > 0")).abs() < 0.1
+    );
 }

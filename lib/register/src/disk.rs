@@ -12,6 +12,7 @@
 //! A snapshot cuts each long list into frames. A keeper holds only their offsets in memory, and the entries that came after them.
 
 mod archive;
+pub(crate) mod scrub;
 
 use std::{
     collections::BTreeMap,
@@ -20,7 +21,7 @@ use std::{
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
 };
 
 use tlog::Hash;
@@ -52,6 +53,7 @@ pub struct Disk {
 struct Frames {
     source: Box<dyn Source>,
     salt: [u8; 8],
+    has_rotted: AtomicBool,
 }
 
 trait Source: Send + Sync {
@@ -191,8 +193,7 @@ impl Draft {
         let salt = ProcessId::generate().0.to_le_bytes();
         let header = [&MAGIC[..], &VERSION.to_le_bytes(), &salt].concat();
         file.write_all(&[&header[..], &checksum(&[&header])].concat())?;
-        let archives =
-            Archives::of(Arc::new(Frames { source: Box::new(File::open(folder.join(DRAFT))?), salt }));
+        let archives = Archives::of(Frames::new(Box::new(File::open(folder.join(DRAFT))?), salt));
         let mut disk = Disk { file, length: HEADER_BYTES as u64, archives };
         for change in snapshot.changes() {
             let frame = [change.ok_or_else(|| io::Error::other(EntriesLost))?];
@@ -224,7 +225,7 @@ fn parse_header(bytes: &[u8]) -> Option<(u32, [u8; 8])> {
 fn replay(source: Box<dyn Source>) -> Result<(Stored, Condition), OpenError> {
     let (mut stored, length) = (Stored::default(), source.length()?);
     let frames = match parse_header(&source.read(0, HEADER_BYTES as u64)?) {
-        Some((VERSION, salt)) => Arc::new(Frames { source, salt }),
+        Some((VERSION, salt)) => Frames::new(source, salt),
         Some((version, _)) if version > VERSION => return Err(OpenError::Newer(version)),
         _ => return Ok((stored, Condition::Damaged)),
     };
@@ -251,6 +252,10 @@ fn replay(source: Box<dyn Source>) -> Result<(Stored, Condition), OpenError> {
 }
 
 impl Frames {
+    fn new(source: Box<dyn Source>, salt: [u8; 8]) -> Arc<Self> {
+        Arc::new(Self { source, salt, has_rotted: false.into() })
+    }
+
     /// The salt keeps an entry's bytes, or a block of an older file, from passing for a frame.
     fn read(&self, at: u64) -> io::Result<Option<Vec<u8>>> {
         let header = self.source.read(at, FRAME_HEADER_BYTES as u64)?;

@@ -24,7 +24,10 @@ use crate::{
     Ancestry, Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine,
     Message, Name, Owner, ProcessId, PublicKey, Request, Seat, Status, Stored, Vote,
     client::PATH,
-    disk::EntriesLost,
+    disk::{
+        EntriesLost,
+        scrub::{Synced, keep_scrubbing},
+    },
     link::{LinkKey, MAC_HEADER, Sender},
     wire::MAX_MESSAGE_BYTES,
 };
@@ -62,6 +65,8 @@ struct Shared {
     has_changes: Notify,
     /// How many of the changes that were made are on the disk. What was read at the start counts as the first.
     synced: watch::Sender<u64>,
+    /// The file that has them.
+    file: watch::Sender<Option<Synced>>,
     disk_problem: watch::Sender<Option<String>>,
 }
 
@@ -111,6 +116,7 @@ impl Server {
             }),
             has_changes: Notify::new(),
             synced: watch::Sender::new(disk.is_ok().into()),
+            file: watch::Sender::new(None),
             disk_problem: watch::Sender::new(None),
         }));
         let running = server.clone();
@@ -185,6 +191,7 @@ impl Server {
                 biased;
                 lost = self.keep_writing(&folder, disk) => lost,
                 never = joining.then(|_| pending()) => return never,
+                never = keep_scrubbing(&self.0.file, || self.0.has_changes.notify_one()) => return never,
             };
             tracing::warn!("{lost} in {}, and will be copied from the other keepers", folder.display());
             self.change(|keeper, ancestry| {
@@ -224,6 +231,7 @@ impl Server {
                 Ok(disk) => self.append_and_compact(folder, disk).await,
                 Err(error) => error,
             };
+            self.0.file.send_replace(None);
             if error.get_ref().is_some_and(|cause| cause.is::<EntriesLost>()) {
                 return EntriesLost;
             }
@@ -248,8 +256,9 @@ impl Server {
         let mut compact_at = self.take_up(&disk);
         let mut drafting: Option<(JoinHandle<io::Result<Draft>>, Vec<Change>)> = None;
         loop {
+            self.0.file.send_replace(Some(disk.synced()));
             self.0.has_changes.notified().await;
-            let is_due = drafting.is_none() && disk.length() >= compact_at;
+            let is_due = drafting.is_none() && (disk.length() >= compact_at || disk.has_rotted());
             let (changes, snapshot, changes_made) = self.take_unwritten(is_due);
             let written = if let Some((draft, mut since)) = drafting.take_if(|(draft, _)| draft.is_finished())
             {

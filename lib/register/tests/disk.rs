@@ -1,11 +1,11 @@
 //! A keeper's file under power cuts, damage and other versions.
 
-use std::{fs, path::Path};
+use std::{fs, os::unix::fs::FileExt, path::Path, time::Duration};
 
 use power_cut::Survivors;
 use register::{
-    Ballot, Change, Condition, Disk, Draft, End, Horizon, Keys, List, Name, OpenError, Owner, Page, Stored,
-    Vote,
+    Ballot, Change, Condition, Disk, Draft, End, Horizon, Keys, List, Name, OpenError, Owner, Page,
+    PublicKey, Seat, Server, Setup, Stored, VACANT, Vote,
 };
 use tlog::Hash;
 
@@ -154,7 +154,7 @@ fn a_draft_that_finds_the_disk_full_is_removed() {
 }
 
 #[test]
-fn lg11_a_draft_that_would_take_the_last_of_the_room_is_not_begun() {
+fn a_draft_that_would_take_the_last_of_the_room_is_not_begun() {
     let folder = tempfile::tempdir().unwrap();
     let length = Disk::create(folder.path(), &after(&history())).unwrap().length();
     let refusal =
@@ -184,5 +184,29 @@ fn a_long_list_is_read_whole_or_its_vote_is_forgotten() {
     assert_eq!([(64 << 10) - 1, 72 << 10].map(has_room), [false, true]);
     for length in 0..bytes.len() - 100 {
         assert_eq!(Disk::parse(&bytes[..length]).unwrap().0.snapshot(), [], "{length} bytes");
+    }
+}
+
+/// Its peers are away, so it has only its memory to mend the file from.
+#[tokio::test(start_paused = true)]
+async fn a_running_keeper_mends_rot_anywhere_in_its_file_and_leaves_a_whole_one_alone() {
+    let root = tempfile::tempdir().unwrap();
+    let (folder, path) = (root.path(), root.path().join("registers"));
+    written(folder);
+    let seats = [1, 2, 3, 4].map(|byte| Seat { key: PublicKey::of(&[byte; 32]), address: VACANT.into() });
+    let owners = [(Owner::Issuer, PublicKey::of(&[1; 32]))].into();
+    let setup = Setup { folder: folder.into(), seed: [2; 32].into(), seats: seats.into(), owners };
+    tokio::spawn(Server::open(setup).unwrap().1);
+    let (a_pass, whole) = (|| tokio::time::sleep(Duration::from_secs(630)), fs::read(&path).unwrap());
+    a_pass().await;
+    assert!(fs::read(&path).unwrap() == whole, "a whole file was written anew");
+
+    for at in [3, whole.len() / 2, whole.len() - 1] {
+        let flipped = fs::read(&path).unwrap()[at] ^ 1;
+        fs::File::options().write(true).open(&path).unwrap().write_all_at(&[flipped], at as u64).unwrap();
+        assert!(!Disk::is_whole(folder));
+        a_pass().await;
+        assert!(Disk::is_whole(folder), "rot at byte {at} was not mended");
+        assert!(Disk::parse(&fs::read(&path).unwrap()).unwrap().0 == Disk::parse(&whole).unwrap().0);
     }
 }

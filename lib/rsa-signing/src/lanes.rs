@@ -2,12 +2,15 @@
 
 #![allow(unsafe_code)]
 
-use std::{array::from_fn, hint::black_box, sync::Mutex};
+use std::{array::from_fn, sync::Mutex};
 
 use rsa_batch::{Moduli, Vector};
 use zeroize::{zeroize_flat_type, zeroize_stack};
 
-use crate::{Half, Number, Parts, Sign};
+use crate::{
+    Half, Number, Parts, Sign,
+    powers::{Powers, power},
+};
 
 /// About twice what the code uses when it is optimised.
 const STACK_BYTES: usize = 192 << 10;
@@ -15,8 +18,8 @@ const STACK_BYTES: usize = 192 << 10;
 const USES_OF_A_BLINDING: usize = 1024;
 
 /// A prime has `H` limbs, and the modulus `N`.
-struct Private<V, const H: usize, const N: usize> {
-    key: Key<V, H, N>,
+struct Private<V, P, const H: usize, const N: usize> {
+    key: Key<V, P, H, N>,
     blinding: Mutex<Blinding<V, H>>,
 }
 
@@ -26,8 +29,9 @@ struct Blinding<V, const H: usize> {
     uses: usize,
 }
 
-struct Key<V, const H: usize, const N: usize> {
+struct Key<V, P, const H: usize, const N: usize> {
     primes: Moduli<V, H>,
+    powers: P,
     exponents: [Half; 2],
     /// Each prime less two. By Fermat, that power is the inverse.
     inverting: [Half; 2],
@@ -38,26 +42,29 @@ struct Key<V, const H: usize, const N: usize> {
     basis_r: [V; N],
 }
 
-pub(crate) fn new<V: Vector, const H: usize, const N: usize>(parts: &Parts<'_>) -> Option<Box<dyn Sign>> {
-    let private = is_x86_feature_detected!("avx2").then(|| Private::<V, H, N>::new(parts)).flatten();
+pub(crate) fn new<V: Vector, P: Powers<V, H>, const H: usize, const N: usize>(
+    parts: &Parts<'_>,
+) -> Option<Box<dyn Sign>> {
+    let private = is_x86_feature_detected!("avx2").then(|| Private::<V, P, H, N>::new(parts)).flatten();
     zeroize_stack::<STACK_BYTES>();
     Some(private?)
 }
 
-impl<V: Vector, const H: usize, const N: usize> Key<V, H, N> {
+impl<V: Vector, P: Powers<V, H>, const H: usize, const N: usize> Key<V, P, H, N> {
     fn blinding(&self, random: &Half) -> Blinding<V, H> {
-        let Self { primes, exponents, inverting, .. } = self;
+        let Self { primes, powers, exponents, inverting, .. } = self;
         let blind_r = primes.times(&Moduli::load(&[random]), &primes.r_squared);
-        let unblind_r = power(primes, &power(primes, &blind_r, exponents), inverting);
+        let unblind_r = powers.power(primes, &powers.power(primes, &blind_r, exponents), inverting);
         Blinding { pair_r: [blind_r, unblind_r], uses: 0 }
     }
 }
 
-impl<V: Vector, const H: usize, const N: usize> Private<V, H, N> {
+impl<V: Vector, P: Powers<V, H>, const H: usize, const N: usize> Private<V, P, H, N> {
     /// It is never inlined, so that its caller can wipe its stack.
     #[inline(never)]
     fn new(parts: &Parts<'_>) -> Option<Box<Self>> {
         let (primes, modulus) = (Moduli::<V, H>::new(&parts.primes)?, Moduli::<V, N>::new(&[parts.modulus])?);
+        let powers = P::new(&parts.primes)?;
         let (exponents, [p, q]) = (parts.exponents.map(|it| *it), parts.primes);
         let to_r = |x: &[V; H]| primes.times(x, &primes.r_squared);
         let two_to_the_1024: [u8; 129] = from_fn(|at| u8::from(at == 0));
@@ -66,8 +73,15 @@ impl<V: Vector, const H: usize, const N: usize> Private<V, H, N> {
         // By Fermat, x^(p - 1) is one modulo p.
         let others_r = modulus.times(&Moduli::load(&[q, p]), &modulus.r_squared);
         let basis_r = power(&modulus, &others_r, &[minus(p, 1), minus(q, 1)]);
-        let key =
-            Key { primes, exponents, inverting: [minus(p, 2), minus(q, 2)], upper_weight, modulus, basis_r };
+        let key = Key {
+            primes,
+            powers,
+            exponents,
+            inverting: [minus(p, 2), minus(q, 2)],
+            upper_weight,
+            modulus,
+            basis_r,
+        };
         Some(Box::new(Self { blinding: key.blinding(parts.random).into(), key }))
     }
 
@@ -92,7 +106,7 @@ impl<V: Vector, const H: usize, const N: usize> Private<V, H, N> {
 
     #[inline(never)]
     fn sign_on_the_stack(&self, numbers: &[&Number], signatures: &mut Vec<Number>) {
-        let Key { primes, exponents, upper_weight, modulus, basis_r, .. } = &self.key;
+        let Key { primes, powers, exponents, upper_weight, modulus, basis_r, .. } = &self.key;
         let half = |which: usize| {
             let halves: [&Half; 8] = from_fn(|lane| &numbers[lane / 2 % numbers.len()].as_chunks().0[which]);
             Moduli::<V, H>::load(&halves)
@@ -100,7 +114,8 @@ impl<V: Vector, const H: usize, const N: usize> Private<V, H, N> {
         let x_r =
             Moduli::add(&primes.times(&half(0), upper_weight), &primes.times(&half(1), &primes.r_squared));
         let [blind_r, unblind_r] = self.next_blinding();
-        let root_r = primes.times(&power(primes, &primes.times(&x_r, &blind_r), exponents), &unblind_r);
+        let root_r =
+            primes.times(&powers.power(primes, &primes.times(&x_r, &blind_r), exponents), &unblind_r);
         let root = primes.times(&root_r, &Moduli::load(&[&[1]]));
 
         // The Chinese remainder theorem: each number's two lanes add up to its signature.
@@ -112,7 +127,7 @@ impl<V: Vector, const H: usize, const N: usize> Private<V, H, N> {
     }
 }
 
-impl<V: Vector, const H: usize, const N: usize> Sign for Private<V, H, N> {
+impl<V: Vector, P: Powers<V, H>, const H: usize, const N: usize> Sign for Private<V, P, H, N> {
     fn at_once(&self) -> usize {
         V::LANES / 2
     }
@@ -123,46 +138,15 @@ impl<V: Vector, const H: usize, const N: usize> Sign for Private<V, H, N> {
     }
 }
 
-impl<V, const H: usize, const N: usize> Drop for Private<V, H, N> {
+impl<V, P, const H: usize, const N: usize> Drop for Private<V, P, H, N> {
     fn drop(&mut self) {
         let blinding = self.blinding.get_mut().unwrap_or_else(|poisoned| poisoned.into_inner());
-        // SAFETY: both hold only integers and vectors of them, and are not used again.
+        // SAFETY: both hold only numbers and vectors of them, and are not used again.
         unsafe {
             zeroize_flat_type(&raw mut self.key);
             zeroize_flat_type(blinding);
         }
     }
-}
-
-/// Raises the even lanes to the first of `exponents`, and the odd ones to the second, four bits at a time.
-fn power<V: Vector, const N: usize>(moduli: &Moduli<V, N>, base_r: &[V; N], exponents: &[Half; 2]) -> [V; N] {
-    let mut table = [moduli.times(&Moduli::load(&[&[1]]), &moduli.r_squared); 16];
-    (1..16).for_each(|at| table[at] = moduli.times(&table[at - 1], base_r));
-    let mut result = table[0];
-    for at in 0..2 * size_of::<Half>() {
-        let digits = V::from_fn(|lane| u64::from(exponents[lane % 2][at / 2] >> (4 - at % 2 * 4) & 15));
-        let squared = moduli.square(&moduli.square(&moduli.square(&moduli.square(&result))));
-        // SAFETY: `new` has found AVX2.
-        result = moduli.times(&squared, &unsafe { select(&table, digits) });
-    }
-    result
-}
-
-/// The entry that each lane's digit names. It reads them all.
-#[target_feature(enable = "avx2")]
-fn select<V: Vector, const N: usize>(table: &[[V; N]; 16], digits: V) -> [V; N] {
-    let mask = |entry: usize| {
-        V::from_fn(|lane| ((digits.lane(lane) ^ entry as u64).wrapping_sub(1) >> 63).wrapping_neg())
-    };
-    // Hidden from the compiler, which might otherwise branch on them.
-    let masks: [V; 16] = black_box(from_fn(mask));
-    let mut chosen = [V::from_fn(|_| 0); N];
-    for (entry, mask) in table.iter().zip(masks) {
-        for (chosen, limb) in chosen.iter_mut().zip(entry) {
-            *chosen = V::from_fn(|lane| chosen.lane(lane) | limb.lane(lane) & mask.lane(lane));
-        }
-    }
-    chosen
 }
 
 fn minus(number: &Half, small: u8) -> Half {

@@ -1,11 +1,15 @@
-//! RSASP1 (RFC 8017) under one key of 2,048 bits: four numbers at a time with AVX-512 IFMA, and two with AVX2.
+//! RSASP1 (RFC 8017) under one key of 2,048 bits: four numbers at a time with AVX-512 IFMA, and two with AVX2 and FMA.
 //!
 //! A number takes two lanes, one for each prime. No branch and no address depends on the key. Each number is blinded, and
 //! each signature is checked before it is returned, since a wrong one would give a prime away. See
 //! `journal/rsa-in-lanes.md`.
 
 #[cfg(target_arch = "x86_64")]
+mod doubles;
+#[cfg(target_arch = "x86_64")]
 mod lanes;
+#[cfg(target_arch = "x86_64")]
+mod powers;
 
 use std::iter::zip;
 
@@ -44,9 +48,9 @@ impl Signer {
         type New = fn(&Parts<'_>) -> Option<Box<dyn Sign>>;
         let kinds: &[New] = &[
             #[cfg(target_arch = "x86_64")]
-            lanes::new::<rsa_batch::Ifma, 20, 40>,
+            lanes::new::<rsa_batch::Ifma, powers::Integers, 20, 40>,
             #[cfg(target_arch = "x86_64")]
-            lanes::new::<rsa_batch::Avx2, 37, 74>,
+            lanes::new::<rsa_batch::Avx2, doubles::Doubles, 37, 74>,
         ];
         let public = || rsa_batch::Key::supported(parts.modulus).next();
         kinds.iter().filter_map(move |new| Some(Self { private: new(parts)?, public: public()? }))

@@ -8,7 +8,7 @@
 //!
 //! Slow disks make uploads late too, but refusing some would not speed up the rest: one sync commits all that wait for
 //! it. The two look different. A queue is served steadily, while slow commits answer in bursts with silence between. So
-//! an upload is late only once it has waited for several such silences. See `journal/slow-disks.md`.
+//! an upload is late only once it has waited for several such silences. See `journal/retired/slow-disks.md`.
 
 use std::{
     sync::{Mutex, MutexGuard},

@@ -43,7 +43,7 @@ pub struct Certificate {
     // Off by default, since a company's certificate may name other addresses, such as a load balancer's. Turn it on for
     // the certificate that names the topology's address, as `tally init` does. Clients that dial an address are then
     // shown one that they trust, so there was no gain to measure. See
-    // journal/bug-n6-a-certificate-that-names-an-address.md.
+    // journal/bugs/n6-a-certificate-that-names-an-address.md.
     #[serde(default)]
     pub for_addresses: bool,
 }

@@ -92,8 +92,7 @@ impl Drain {
 
     /// Writes its counts.
     pub fn measure(&self, metrics: &mut Metrics) {
-        metrics.describe("requests_total", "counter", "Requests of every kind.");
-        metrics.sample("requests_total", self.begun.load(Relaxed));
+        metrics.counter("requests_total", "Requests of every kind.", self.begun.load(Relaxed));
         metrics.gauge("requests_in_hand", "Requests that await an answer.", self.in_hand());
     }
 

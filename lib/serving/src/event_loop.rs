@@ -43,6 +43,7 @@ struct Table<S> {
 
 /// Serves the connections that come to `inbox`, on the calling thread.
 pub(crate) async fn run(server: Arc<Server<impl Site>>, inbox: Arc<Inbox>) -> io::Result<Infallible> {
+    inbox.move_in();
     let mut poller = mio::Poll::new()?;
     let any_event = watch(poller.registry().as_fd().try_clone_to_owned()?.into())?;
     let (mut events, mut mail) = (Events::with_capacity(EVENTS_PER_TURN), Mail::default());

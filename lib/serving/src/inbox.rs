@@ -5,10 +5,11 @@ use std::{
     net::IpAddr,
     os::fd::OwnedFd,
     sync::{
-        Arc, Mutex, MutexGuard, Weak,
+        Arc, Mutex, MutexGuard, OnceLock, Weak,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, Wake, Waker},
+    thread::{self, Thread},
 };
 
 use socket2::SockRef;
@@ -18,6 +19,8 @@ use transport::Served;
 pub(crate) struct Inbox {
     mail: Mutex<(Mail, Option<Waker>)>,
     hellos: AtomicUsize,
+    /// The one that its loop runs on.
+    thread: OnceLock<Thread>,
 }
 
 #[derive(Default)]
@@ -41,8 +44,17 @@ pub(crate) struct Leash {
 }
 
 impl Inbox {
+    /// Notes that its loop runs on the calling thread.
+    pub fn move_in(&self) {
+        _ = self.thread.set(thread::current());
+    }
+
+    /// Ends that thread's nap, since these have waited for a round of the accepting thread already.
     pub fn hand_over(&self, sockets: Vec<OwnedFd>) {
         self.post(|mail| mail.sockets.extend(sockets));
+        if let Some(other) = self.thread.get().filter(|it| it.id() != thread::current().id()) {
+            other.unpark();
+        }
     }
 
     /// How many of its callers wait for their handshakes to begin.
@@ -133,5 +145,22 @@ impl Drop for Leash {
             self.bell.is_dismissed.store(true, Relaxed);
             self.bell.wake_by_ref();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    #[test]
+    fn connections_from_another_thread_end_a_nap() {
+        let (inbox, nap, began) = (Arc::new(Inbox::default()), Duration::from_secs(30), Instant::now());
+        inbox.move_in();
+        let shared = inbox.clone();
+        thread::spawn(move || shared.hand_over(Vec::new()));
+        thread::park_timeout(nap);
+        assert!(began.elapsed() < nap);
     }
 }

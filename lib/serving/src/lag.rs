@@ -18,12 +18,16 @@ use tokio::time::sleep;
 
 /// The wait that a thread settles at under lasting overload. A check-in waits three times.
 const TARGET: Duration = Duration::from_millis(18);
-/// A thread that has been keeping up refuses nothing until the wait is this long.
+/// Beyond a [`BURST`], a thread begins to refuse when the wait is this long.
 const TOLERATED: Duration = Duration::from_millis(30);
 /// It refuses everything when the wait is longer by this much. Less than a check-in takes, and the share would swing.
 const RAMP: Duration = Duration::from_millis(50);
 /// A wait that is off its target for this long moves the share by as much again.
 const SETTLING: Duration = Duration::from_millis(200);
+/// A thread that has been keeping up rides out a burst for this long, unless the wait is one at which it would refuse everything.
+const BURST: Duration = Duration::from_millis(400);
+/// It earns that back in this many times as long, with no queue. So lasting overload gets it only once.
+const CALM_PER_BURST: u32 = 4;
 /// A wait counts for at most this many times the work that was done in it. Refusing is no cure for being held up.
 const WAIT_PER_WORK: u32 = 3;
 /// A thread that was given no work for so long, or was not run, has a burst coming that says nothing of its capacity.
@@ -51,7 +55,7 @@ struct Lag {
     looked: Option<Stopwatch>,
     catching_up_until: Option<Instant>,
     /// At the last look. Only a thread that was keeping up has stalls: overload makes gaps and silences of its own, and
-    /// each would let in the work that makes the next. See `journal/bug-kd4-overload-passed-for-a-stall.md`.
+    /// each would let in the work that makes the next. See `journal/bugs/kd4-overload-passed-for-a-stall.md`.
     was_behind: bool,
     is_backed_up: bool,
     valve: Valve,
@@ -72,6 +76,8 @@ struct Valve {
     share: f64,
     /// The fraction of a refusal that is carried over, so that they are evenly spaced.
     owed: f64,
+    /// How much of [`BURST`] is used up.
+    ridden_out: Duration,
 }
 
 /// Whether the calling thread, which is one of the [`Threads`](crate::Threads), should refuse this piece of new work.
@@ -150,10 +156,17 @@ impl Stopwatch {
 impl Valve {
     /// Takes it that `wait` has held for the time that has `passed` since the last call.
     fn adjust(&mut self, wait: Duration, passed: Duration) {
+        if wait > TARGET {
+            self.ridden_out = (self.ridden_out + passed).min(BURST);
+        } else if self.bias == 0.0 {
+            self.ridden_out = self.ridden_out.saturating_sub(passed / CALM_PER_BURST);
+        }
+        // The bias grows all the same, so that a thread in a burst counts as behind, and is excused by no stall.
+        let rides_it_out = self.ridden_out < BURST && wait < TOLERATED + RAMP;
         let [wait, target, tolerated, ramp] = [wait, TARGET, TOLERATED, RAMP].map(|it| it.as_secs_f64());
         self.bias += (wait - target) * passed.div_duration_f64(SETTLING);
         self.bias = self.bias.clamp(0.0, tolerated + ramp - target);
-        self.share = ((wait + self.bias - tolerated) / ramp).clamp(0.0, 1.0);
+        self.share = if rides_it_out { 0.0 } else { ((wait + self.bias - tolerated) / ramp).clamp(0.0, 1.0) };
     }
 
     fn refuses(&mut self) -> bool {
@@ -218,6 +231,20 @@ pub(crate) mod tests {
         assert_eq!(thread.valve.owed, 0.0);
     }
 
+    #[test]
+    fn a_short_burst_is_ridden_out_but_one_that_keeps_coming_is_not() {
+        let refused_in_a_burst = |thread: &mut Model, calm_ms| {
+            let mut refused = 0;
+            for (percent, ms) in [(80, calm_ms), (135, 200), (80, 200)] {
+                refused += thread.offer(percent, ms).0;
+            }
+            refused
+        };
+        let mut thread = Model::default();
+        assert_eq!([(); 5].map(|()| refused_in_a_burst(&mut thread, 2500)), [0; 5]);
+        assert!([(); 5].map(|()| refused_in_a_burst(&mut thread, 200))[1..].iter().all(|it| *it > 0));
+    }
+
     #[tokio::test]
     async fn a_long_wait_counts_only_if_the_thread_was_working() {
         assert!(!refuses());
@@ -260,7 +287,7 @@ pub(crate) mod tests {
     }
 
     #[tokio::test]
-    async fn kd4_a_thread_that_is_behind_is_excused_by_no_gap_and_no_silence() {
+    async fn a_thread_that_is_behind_is_excused_by_no_gap_and_no_silence() {
         for is_own in [true, false] {
             look_afresh();
             work(TOLERATED + RAMP);

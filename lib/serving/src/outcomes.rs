@@ -27,9 +27,7 @@ impl Outcomes {
 
     /// Writes them as the counter `name`, labelled by outcome.
     pub fn measure(&self, metrics: &mut Metrics, name: &str, help: &str) {
-        metrics.describe(name, "counter", help);
-        for (outcome, count) in &self.0 {
-            metrics.sample(&format!("{name}{{outcome=\"{outcome}\"}}"), count.load(Relaxed));
-        }
+        let counts = self.0.iter().map(|(outcome, count)| (outcome, count.load(Relaxed)));
+        metrics.counters(name, help, "outcome", counts);
     }
 }

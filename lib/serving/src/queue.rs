@@ -81,7 +81,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn kd4_a_thread_that_shares_its_core_stays_swamped_while_handshakes_queue() {
+    async fn a_thread_that_shares_its_core_stays_swamped_while_handshakes_queue() {
         let queue = queue_of(1000);
         lag::tests::look_afresh();
         for _ in 0..3 {
@@ -91,7 +91,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn kd4_no_handshake_is_made_for_a_caller_who_has_queued_for_a_second() {
+    async fn no_handshake_is_made_for_a_caller_who_has_queued_for_a_second() {
         let mut queue = queue_of(1000);
         queue.next();
         lag::tests::work(Duration::from_millis(1100));

@@ -5,6 +5,7 @@
 //! out of work naps before it looks for more. See `journal/front-threads.md`.
 
 use std::{
+    cell::Cell,
     io,
     sync::{
         Arc, Mutex,
@@ -28,6 +29,11 @@ const TARGET_LOAD: f64 = 0.5;
 /// The same for phones' connections. They come evenly, and each further thread would thin the batches of handshakes.
 const TARGET_LOAD_FOR_PHONES: f64 = 0.75;
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
+/// A thread naps only after so many sleeps in a row were cut short. A relay's bundles leave it in peace for longer, and a nap
+/// would only keep the rest of one waiting.
+const DENSE_WAKINGS: u32 = 16;
+
+thread_local!(static WAKINGS: Cell<Wakings> = Cell::default());
 
 /// One single-threaded runtime for each core. They last as long as the process.
 pub struct Threads {
@@ -56,6 +62,13 @@ struct Timesheet {
     /// `None` while it has nothing to do.
     busy_since: Option<Instant>,
     earlier: Duration,
+}
+
+/// How soon a thread has been woken of late.
+#[derive(Clone, Copy, Default)]
+struct Wakings {
+    asleep_since: Option<Instant>,
+    early_in_a_row: u32,
 }
 
 impl Threads {
@@ -145,9 +158,13 @@ impl Worker {
             .global_queue_interval(2)
             .on_thread_park(move || {
                 let busy_for = at_rest.lock().expect("no holder panics").clock_out();
-                thread::sleep(round.saturating_sub(busy_for));
+                if WAKINGS.get().are_dense() {
+                    thread::park_timeout(round.saturating_sub(busy_for));
+                }
+                WAKINGS.set(Wakings { asleep_since: Some(Instant::now()), ..WAKINGS.get() });
             })
             .on_thread_unpark(move || {
+                WAKINGS.set(WAKINGS.get().and_one_at(Instant::now(), round));
                 at_work.lock().expect("no holder panics").busy_since = Some(Instant::now())
             })
             .build()?;
@@ -160,6 +177,20 @@ impl Worker {
 
     fn timesheet(&self) -> Timesheet {
         *self.timesheet.lock().expect("no holder panics")
+    }
+}
+
+impl Wakings {
+    fn and_one_at(self, now: Instant, round: Duration) -> Self {
+        let is_early = self.asleep_since.is_some_and(|since| now - since < round / 2);
+        Self {
+            asleep_since: None,
+            early_in_a_row: if is_early { self.early_in_a_row.saturating_add(1) } else { 0 },
+        }
+    }
+
+    fn are_dense(self) -> bool {
+        self.early_in_a_row >= DENSE_WAKINGS
     }
 }
 
@@ -185,6 +216,20 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
+
+    #[test]
+    fn a_thread_naps_between_a_crowds_events_but_not_between_the_pieces_of_a_bundle() {
+        let naps = |sleeps_us: &[u64]| {
+            let (mut wakings, since) = (Wakings::default(), Instant::now());
+            let wake = |us: &&u64| {
+                wakings.asleep_since = Some(since);
+                wakings = wakings.and_one_at(since + Duration::from_micros(**us), ROUND);
+                wakings.are_dense()
+            };
+            sleeps_us.iter().cycle().take(100).filter(wake).count()
+        };
+        assert_eq!([naps(&[0, 300]), naps(&[6000, 50, 50, 50, 6000, 50])], [85, 0]);
+    }
 
     #[test]
     fn work_from_other_threads_does_not_queue_behind_a_busy_threads_own() {

@@ -22,6 +22,7 @@ use std::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -43,7 +44,7 @@ pub use crate::{
 pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES + (1 << 20);
 /// How many bytes of batches may wait for the disk.
 const MAX_WAITING_BYTES: usize = 4 * MAX_BATCH_BYTES;
-/// How many threads a slow disk may hold up with reads, and as many with changes, besides one for each segment that is being written.
+/// How many threads a slow disk may hold up with reads, and as many with lists and with changes, besides one for each segment that is being written.
 const MAX_THREADS: usize = 16;
 
 /// One machine's store. Clones are the same store. Every call is safe to cancel and to repeat.
@@ -58,9 +59,13 @@ struct Inner {
     reserve_bytes: u64,
     room: Arc<Semaphore>,
     readers: Arc<Semaphore>,
+    /// Apart, so that slow reads hold up no seal.
+    listers: Arc<Semaphore>,
     /// Apart, so that a disk whose syncs hang can still be copied.
     changers: Arc<Semaphore>,
     is_hung: AtomicBool,
+    /// When a writer last gave it a batch that was no probe.
+    written: Mutex<Option<Instant>>,
 }
 
 impl Store {
@@ -81,8 +86,10 @@ impl Store {
                 reserve_bytes,
                 room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)),
                 readers: Arc::new(Semaphore::new(MAX_THREADS)),
+                listers: Arc::new(Semaphore::new(MAX_THREADS)),
                 changers: Arc::new(Semaphore::new(MAX_THREADS)),
                 is_hung: AtomicBool::new(false),
+                written: Mutex::default(),
             })))
         };
         open().with_context(|| format!("cannot open the store in {}", folder.path().display()))
@@ -93,11 +100,19 @@ impl Store {
         self.0.is_hung.store(is_hung, Relaxed);
     }
 
+    /// Whether it has been given uploads to keep within the last `time`. Someone may then be waiting for a receipt.
+    pub fn was_written_within(&self, time: Duration) -> bool {
+        lock(&self.0.written).is_some_and(|at| at.elapsed() < time)
+    }
+
     /// Stores a batch. The puts that are waiting for one segment share a sync.
     pub async fn put_batch(&self, name: BatchName, bytes: Bytes, purpose: Purpose) -> Result<(), Error> {
         Error::demand_at_most(MAX_BATCH_BYTES, &bytes)?;
         if name.ballot == Ballot::FENCE && self.0.is_hung.load(Relaxed) {
             return Err(Error::Failed("its syncs hang".into()));
+        }
+        if name.ballot != Ballot::FENCE && purpose == Purpose::Write {
+            *lock(&self.0.written) = Some(Instant::now());
         }
         let size = record::size_on_disk(bytes.len()) as u32;
         let room = self.0.room.clone().try_acquire_many_owned(size).map_err(|_| Error::Busy)?;
@@ -113,17 +128,17 @@ impl Store {
 
     /// A batch, if it is here.
     pub async fn get_batch(&self, name: BatchName) -> Result<Option<Bytes>, Error> {
-        self.with_log(name.segment, move |log| log.get(name)).await
+        self.with_log(&self.0.readers, name.segment, move |log| log.get(name)).await
     }
 
     /// The next sections of `reading`, each checked against the chain, if the batch that it needs next is here.
     pub async fn get_excerpt(&self, reading: Reading) -> Result<Option<Excerpt>, Error> {
-        self.with_log(reading.segment, move |log| log.excerpt(&reading)).await
+        self.with_log(&self.0.readers, reading.segment, move |log| log.excerpt(&reading)).await
     }
 
     /// Which of a segment's batches are here.
     pub async fn list_batches(&self, segment: SegmentId) -> Result<Listing, Error> {
-        self.with_log(segment, Log::list).await
+        self.with_log(&self.0.listers, segment, Log::list).await
     }
 
     /// The segments that take up space here.
@@ -133,7 +148,7 @@ impl Store {
 
     /// Deletes all of a segment's batches. It works on a full disk.
     pub async fn delete_segment(&self, segment: SegmentId) -> Result<(), Error> {
-        self.with_log(segment, Log::delete).await?;
+        self.with_log(&self.0.readers, segment, Log::delete).await?;
         // One that is in use stays, since a put may be about to give it a file.
         lock(&self.0.segments).retain(|_, it| Arc::strong_count(it) > 1 || it.log().has_files());
         Ok(())
@@ -200,11 +215,12 @@ impl Store {
     /// A segment that was never put gives the default.
     async fn with_log<T: Default + Send + 'static>(
         &self,
+        threads: &Arc<Semaphore>,
         segment: SegmentId,
         work: impl FnOnce(&Log) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let Some(queue) = lock(&self.0.segments).get(&segment).cloned() else { return Ok(T::default()) };
-        self.on_thread(&self.0.readers, move |_| work(queue.log())).await
+        self.on_thread(threads, move |_| work(queue.log())).await
     }
 
     async fn on_thread<T: Send + 'static>(
@@ -224,4 +240,43 @@ impl Store {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::Slot;
+
+    use super::*;
+
+    const SEGMENT: SegmentId = SegmentId { first_slot: Slot(1), nonce: [1; 16] };
+
+    async fn store_with_a_probe() -> (Store, tempfile::TempDir) {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(DataFolder::claim(folder.path().join("store"), "test").unwrap(), 0).unwrap();
+        let name = BatchName { segment: SEGMENT, ballot: Ballot::FENCE, index: 0 };
+        store.put_batch(name, "probe".into(), Purpose::Write).await.unwrap();
+        (store, folder)
+    }
+
+    #[tokio::test]
+    async fn a_segment_is_listed_while_slow_reads_hold_every_reader() {
+        let (store, _folder) = store_with_a_probe().await;
+        let _reads = store.0.readers.acquire_many(MAX_THREADS as u32).await.unwrap();
+        let listing = tokio::time::timeout(Duration::from_secs(30), store.list_batches(SEGMENT)).await;
+        assert_eq!(listing.expect("it waits for the reads").unwrap().runs().count(), 1);
+    }
+
+    #[tokio::test]
+    async fn only_a_writers_batch_shows_that_uploads_are_coming() {
+        let (store, _folder) = store_with_a_probe().await;
+        let ballot = Ballot::default();
+        for (index, purpose) in (0..).zip([Purpose::Open, Purpose::Copy, Purpose::Write]) {
+            assert!(!store.was_written_within(Duration::MAX));
+            store
+                .put_batch(BatchName { segment: SEGMENT, ballot, index }, "a".into(), purpose)
+                .await
+                .unwrap();
+        }
+        assert!(store.was_written_within(Duration::MAX) && !store.was_written_within(Duration::ZERO));
+    }
 }

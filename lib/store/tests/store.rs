@@ -236,7 +236,7 @@ fn a_hung_disk_acknowledges_nothing_and_what_waits_for_it_is_bounded() {
 }
 
 #[test]
-fn nd4_a_disk_whose_syncs_hang_is_still_read_however_many_files_wait() {
+fn a_disk_whose_syncs_hang_is_still_read_however_many_files_wait() {
     let folder = tempdir().unwrap();
     let disk = Disk::holding(folder.path()).unwrap();
     let life = async |store: Store| {

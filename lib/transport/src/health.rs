@@ -1,12 +1,12 @@
 //! What every role tells its monitors: `/livez`, `/readyz`, and `/metrics` in Prometheus's text format.
 
-use std::{fmt::Write, sync::Arc};
+use std::sync::Arc;
 
 use axum::{Router, extract::State, http::header::CONTENT_TYPE, response::IntoResponse, routing::get};
 use http::StatusCode;
 use tokio::{sync::Mutex, task::spawn_blocking};
 
-use crate::{Callers, Party};
+use crate::{Callers, Metrics, Party};
 
 /// A node that can say how it is. Its methods may block. Nothing that they say may depend on a phone's counts (P7).
 pub trait Health: Send + Sync + 'static {
@@ -16,10 +16,6 @@ pub trait Health: Send + Sync + 'static {
     /// Writes its metrics.
     fn measure(&self, metrics: &mut Metrics);
 }
-
-/// A page of metrics. Each name is given without the `tally_` with which they all begin.
-#[derive(Default)]
-pub struct Metrics(String);
 
 /// Asks a node one question at a time.
 #[derive(Clone)]
@@ -47,30 +43,6 @@ impl Probe {
     }
 }
 
-impl Metrics {
-    /// A metric with one value.
-    pub fn gauge(&mut self, name: &str, help: &str, value: u64) {
-        self.describe(name, "gauge", help);
-        self.sample(name, value);
-    }
-
-    /// How far the node has followed the ledger.
-    pub fn log(&mut self, entries: u64, witnessed_time: u64) {
-        self.gauge("log_entries", "Entries in the newest checkpoint that it has.", entries);
-        self.gauge("witnessed_time_seconds", "The time of that checkpoint.", witnessed_time);
-    }
-
-    /// Begins a metric of any `kind`. Its samples come next.
-    pub fn describe(&mut self, name: &str, kind: &str, help: &str) {
-        _ = writeln!(self.0, "# HELP tally_{name} {help}\n# TYPE tally_{name} {kind}");
-    }
-
-    /// `series` is a name, and then any labels in braces.
-    pub fn sample(&mut self, series: &str, value: impl std::fmt::Display) {
-        _ = writeln!(self.0, "tally_{series} {value}");
-    }
-}
-
 async fn readiness(State(probe): State<Probe>) -> impl IntoResponse {
     match probe.ask(|node| node.is_ready()).await {
         Some(true) => (StatusCode::OK, "ready\n"),
@@ -80,16 +52,15 @@ async fn readiness(State(probe): State<Probe>) -> impl IntoResponse {
 
 async fn metrics(State(probe): State<Probe>) -> Result<impl IntoResponse, StatusCode> {
     let page = probe.ask(|node| {
-        let mut metrics = Metrics::default();
+        let mut metrics = Metrics::new();
         metrics.gauge("ready", "Whether /readyz says yes.", node.is_ready().into());
-        metrics.describe(
+        metrics.counter(
             "log_lines_dropped_total",
-            "counter",
             "Log lines that standard error would not take.",
+            platform::dropped_log_lines(),
         );
-        metrics.sample("log_lines_dropped_total", platform::dropped_log_lines());
         node.measure(&mut metrics);
-        metrics.0
+        metrics.text()
     });
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?))
 }

@@ -1,7 +1,7 @@
 //! `tally alerts`.
 
 use anyhow::Result;
-use front::api::{Alert, Watched};
+use results::{Alert, Watched};
 
 use crate::{
     output::{self, date, one_line, say},

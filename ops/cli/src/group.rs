@@ -18,7 +18,7 @@ pub struct When {
     // Off by default, since the phones whose tokens pick such a group upload nothing on those days, and releases are
     // marked as missing hours. Give it in an emergency, when a group is dead or distrusted. The group then leaves at
     // once, and not at the start of the day after tomorrow; no other gain was measured. See
-    // journal/bug-k11-a-token-counted-in-two-groups.md.
+    // journal/bugs/k11-a-token-counted-in-two-groups.md.
     #[arg(long)]
     now: bool,
 }

@@ -185,7 +185,7 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
         say!("Its new chip needs endorsing: once it runs, `tally machine admit {name}` says how.");
     }
     if has_replicas {
-        say!("Its replicas will catch up, and then vote.");
+        say!("Its servers will catch up before they answer.");
     }
     if machine.nodes().iter().any(|node| node.role == Role::Issuer) {
         say!(

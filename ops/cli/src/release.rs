@@ -7,12 +7,13 @@ mod words;
 use std::io::{ErrorKind, IsTerminal, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{
-    self, ExportQuery, Period, PeriodSum, Presented, ReleaseReport, ReleaseStanding, ReleaseSummary, Role,
-    Selection, Table, VerifiedJob, VerifiedRelease, VerifyingClient,
-};
+use front::api::{self, Role, VerifiedJob, VerifiedRelease, VerifyingClient};
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
 use protocol::{CheckedJob, Hash, Slot};
+use results::{
+    ExportQuery, Period, PeriodSum, Presented, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
+    Table,
+};
 
 use self::words::{Comparison, notes};
 pub use self::words::{as_table, bounds};
@@ -97,7 +98,7 @@ pub struct Export {
     job: String,
     /// csv, jsonl or parquet
     #[arg(long, default_value = "csv")]
-    format: api::Format,
+    format: results::Format,
     #[command(flatten)]
     range: Range,
     /// Keep only these of the columns that the job groups by, and add up each release over the others
@@ -221,9 +222,9 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
         }
         Format::Json => return output::json(&Presented::of(job, report)),
         Format::Raw => return print_binary(&raw),
-        Format::Csv => api::Format::Csv,
-        Format::Jsonl => api::Format::JsonLines,
-        Format::Parquet => api::Format::Parquet,
+        Format::Csv => results::Format::Csv,
+        Format::Jsonl => results::Format::JsonLines,
+        Format::Parquet => results::Format::Parquet,
     };
     notes(&report).for_each(|note| eprintln!("{note}"));
     let mut table = Table::default();
@@ -236,7 +237,7 @@ async fn sum(Sum { job, range, by, per, compare, json, target }: Sum) -> Result<
     let verifying = target.verifying_client().await?;
     let (releases, not_out) = verifying.reports(&series, range.into()).await?;
     let releases = Vec::from_iter(releases.iter().map(|(job, report)| (job, report)));
-    let (job, _) = *releases.last().ok_or(api::SumError::Nothing)?;
+    let (job, _) = *releases.last().ok_or(results::SumError::Nothing)?;
     let ends = releases.iter().map(|(_, it)| (it.job, it.slots.end)).collect();
     warn_if_held_back(&target, &verifying, &series, ends).await?;
     let in_words = |report: &ReleaseReport, what: String| {
@@ -244,7 +245,7 @@ async fn sum(Sum { job, range, by, per, compare, json, target }: Sum) -> Result<
         anyhow::Ok(format!("{}, {}: {what}\n\n{table}\n", one_line(&job.name), period(report.slots)))
     };
     let Some(per) = per else {
-        let report = api::sum(&releases, &not_out, by.as_deref(), range.into())?;
+        let report = results::sum(&releases, &not_out, by.as_deref(), range.into())?;
         if json {
             return output::json(&Presented::of(releases[0].0, report));
         }
@@ -353,9 +354,9 @@ fn first_slot_from(time: &str) -> Result<u32> {
     Ok(Slot::at(u64::try_from(seconds).unwrap_or(0).next_multiple_of(3600)).0)
 }
 
-fn print_file(file: &[u8], format: api::Format) -> Result<()> {
+fn print_file(file: &[u8], format: results::Format) -> Result<()> {
     match format {
-        api::Format::Parquet => print_binary(file),
+        results::Format::Parquet => print_binary(file),
         _ if stdout().is_terminal() => print(harmless(&String::from_utf8_lossy(file)).as_bytes()),
         _ => print(file),
     }

@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use front::api::{
-    DayReport, NewRollout, NextStage, Promotion, RateReport, Role, RolloutReport, RolloutState, StageReport,
-};
+use front::api::{NewRollout, NextStage, Promotion, Role};
+use results::{DayReport, RateReport, RolloutReport, RolloutState, StageReport};
 
 use crate::{
     files::read_text,
@@ -92,7 +91,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Show { rollout: Named { name, target }, json } => {
             let report = target.client(Role::Reader)?.rollout(&name).await?;
-            let report = report.verified(&name, &target.verifying_client().await?).await?;
+            let report = target.verifying_client().await?.rollout(&name, report).await?;
             if json { output::json(&report)? } else { show(&report) }
         }
         Command::Promote { rollout: Named { name, target }, force } => {

@@ -123,7 +123,7 @@ async fn become_ready(cluster: &Cluster, folder: &Folder) -> Result<()> {
     say!("Ctrl-C stops it. In another terminal:");
     say!("  tally build publish{dir} --commit {}", source_commit());
     say!("  tally model publish{dir} --version 1 models/1");
-    say!("  tally job create{dir} examples/jobs/warnings-by-region.sql");
+    say!("  tally job create{dir} examples/jobs/warning-rate-by-region.sql");
     say!("  tally status{dir}");
     say!("  tally console{dir}");
     Ok(())

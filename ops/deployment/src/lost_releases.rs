@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use front::api::{self, ReleaseStanding};
+use front::api::{self};
 use ledger_client::{Ledger, given_up};
 use protocol::{GroupId, ReleaseEntry};
+use results::ReleaseStanding;
 
 use crate::{
     Operator, Role, Service, Survey,

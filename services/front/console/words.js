@@ -185,6 +185,7 @@ function expression(expr) {
     value: label,
     in: ([inner, values]) => `${expression(inner)} is ${among(values)}`,
     between: ([inner, low, high]) => `${expression(inner)} is ${range(low, high)}`,
+    less: ([left, right]) => `${nested(left)} is less than ${nested(right)}`,
     not: (test) => (test.in ? `${expression(test.in[0])} is ${test.in[1].length > 0 ? `not ${among(test.in[1])}` : "known"}` : `not (${expression(test)})`),
     and: (tests) => tests.map(nested).join(" and "),
     or: (tests) => tests.map(nested).join(" or "),

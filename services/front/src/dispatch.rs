@@ -7,6 +7,7 @@
 //! the same however little it holds. See `journal/receipts-from-nodes.md`.
 
 mod blockage;
+mod caution;
 mod newcomers;
 mod nodes;
 
@@ -33,7 +34,7 @@ use tokio::{
 use transport::{Client, Method};
 
 pub use self::newcomers::Newcomer;
-use self::{blockage::Blockage, newcomers::Newcomers};
+use self::{blockage::Blockage, caution::Caution, newcomers::Newcomers};
 use crate::lateness::Timings;
 
 /// After this, phones are told to retry, unless a live node has their batch.
@@ -68,6 +69,8 @@ const LATENESS_STEP: Duration = Duration::from_millis(10);
 /// Clones share all that is known of the nodes.
 #[derive(Clone)]
 pub struct Dispatcher {
+    /// Of each batch, with all its tries.
+    pub latency: transport::Latency,
     nodes: Vec<Arc<Node>>,
     /// So many of the first nodes are at home.
     at_home: usize,
@@ -76,6 +79,7 @@ pub struct Dispatcher {
     /// When any node last answered a reminder with the news that it has a quorum.
     heard_of_quorum: Arc<Mutex<Option<Instant>>>,
     blockage: Arc<Blockage>,
+    caution: Arc<Caution>,
     newcomers: Arc<Newcomers>,
 }
 
@@ -127,8 +131,10 @@ impl Dispatcher {
             at_home: addresses.len(),
             nodes: addresses.into_iter().map(node).collect(),
             _reminders: Arc::default(),
+            latency: Default::default(),
             heard_of_quorum: Arc::default(),
             blockage: Arc::default(),
+            caution: Arc::default(),
             newcomers: Arc::default(),
         }
     }
@@ -183,6 +189,7 @@ impl Dispatcher {
 
     /// One outcome for each upload, or `None` if no node answered in time.
     pub async fn send(&self, batch: Batch) -> Option<Vec<Outcome>> {
+        let _timer = self.latency.start();
         let body = Bytes::from(encode(&batch));
         drop(batch);
         for node in self.due_a_probe(Instant::now()) {
@@ -204,27 +211,34 @@ impl Dispatcher {
 
     /// Offers `body` to each node at most once. `None` if they all refuse.
     async fn round(&self, body: &Bytes, deadline: Instant) -> Option<Vec<Outcome>> {
-        let mut calls = FuturesUnordered::new();
-        for node in self.in_order(Instant::now()) {
-            if Instant::now() >= deadline {
-                break;
+        let (mut calls, mut order) = (FuturesUnordered::new(), self.in_order(Instant::now()).into_iter());
+        // The node whose call was the first to be hedged, when it was asked, and how long it was given.
+        let mut doubted = None;
+        let (answerer, outcomes) = loop {
+            let now = Instant::now();
+            let answer = match order.next().filter(|_| now < deadline) {
+                None => calls.next().await?,
+                Some(node) => {
+                    let margin = self.margin(now);
+                    let hedge_after = self.hedge_after(calls.len(), margin).max(self.caution.least_wait(now));
+                    calls.push(node.call_until(body.clone(), deadline).map(move |it| Some(node).zip(it)));
+                    tokio::select! {
+                        answer = calls.next() => answer.flatten(),
+                        () = node.falls_silent(hedge_after, margin) => {
+                            doubted.get_or_insert((node, now, hedge_after));
+                            None
+                        }
+                    }
+                }
+            };
+            if let Some(answer) = answer {
+                break answer;
             }
-            let margin = self.margin(Instant::now());
-            let hedge_after = self.hedge_after(calls.len(), margin);
-            calls.push(node.call_until(body.clone(), deadline).map(move |answer| Some(node).zip(answer)));
-            tokio::select! {
-                answer = calls.next() => if let Some(Some((answerer, outcomes))) = answer {
-                    return Some(self.with_second_opinion(answerer, body, outcomes).await);
-                },
-                () = node.falls_silent(hedge_after, margin) => {}
-            }
+        };
+        if let Some((_, asked, given)) = doubted.filter(|(node, ..)| node.address == answerer.address) {
+            self.caution.note_hedge_in_vain(asked, given, Instant::now());
         }
-        while let Some(answer) = calls.next().await {
-            if let Some((answerer, outcomes)) = answer {
-                return Some(self.with_second_opinion(answerer, body, outcomes).await);
-            }
-        }
-        None
+        Some(self.with_second_opinion(answerer, body, outcomes).await)
     }
 
     /// How long an answer takes when nothing is in its way.

@@ -99,6 +99,11 @@ impl Groups {
         self.get(group).is_some_and(|route| route.batcher.reaches_quorum())
     }
 
+    /// How long nodes have taken over batches.
+    pub fn latency(&self) -> transport::Latency {
+        self.to_nodes.lock().expect("no holder panics").all.latency.clone()
+    }
+
     pub fn reaches_any(&self) -> bool {
         self.routes.read().expect("no writer panics").values().any(|route| route.batcher.reaches_quorum())
     }
@@ -122,7 +127,8 @@ impl Groups {
         let (document, nodes) = (&configuration.document, nodes_in_order(&configuration, dial));
         let mut to_nodes = self.to_nodes.lock().expect("no holder panics");
         if to_nodes.all.addresses() != nodes {
-            *to_nodes = ToNodes::new(client, nodes);
+            let old = std::mem::replace(&mut *to_nodes, ToNodes::new(client, nodes));
+            to_nodes.all.latency = old.all.latency;
         }
         let mut routes = self.routes.write().expect("no writer panics");
         routes.retain(|id, _| !document.removed.contains(id));

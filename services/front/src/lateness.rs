@@ -2,7 +2,7 @@
 //!
 //! Opening is most of a group's work, and any replica can do it. The leader does it for the least, but when it is
 //! late a follower is quicker. So a group can use all its machines, and a leader on a slow one is left with little
-//! but ordering. See `journal/relieving-the-leader.md`.
+//! but ordering. See `journal/retired/relieving-the-leader.md`.
 
 use std::{
     collections::VecDeque,

@@ -1,25 +1,17 @@
 //! What a front counts about its own work. A request costs a few atomic additions.
 //! A front cannot open uploads, so none of this can depend on what is in them (P7).
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
 use protocol::{GroupId, Verdict, service::Outcome};
 use serving::{Drain, Outcomes};
-use transport::{Health, Metrics};
+use transport::{Health, Latency, Metrics};
 
 use crate::{freshness::Freshness, groups::Groups, mirror::Mirror};
 
 /// A receipt that says `saved`, the two that do not, each code that means "send it again", and all other refusals.
 const OUTCOMES: [&str; 7] =
     ["receipt", "closed", "refused", "no_quorum", "overloaded", "unknown_offer", "invalid"];
-/// The upper ends of the histogram's buckets, but for the last.
-const BUCKETS_MS: [u64; 7] = [10, 25, 50, 100, 250, 500, 1000];
 
 pub struct Vitals {
     mirror: Mirror,
@@ -27,8 +19,7 @@ pub struct Vitals {
     pub freshness: Freshness,
     pub drain: Drain,
     uploads: Outcomes,
-    buckets: [AtomicU64; BUCKETS_MS.len() + 1],
-    waited_us: AtomicU64,
+    waits: Latency,
 }
 
 impl Vitals {
@@ -39,8 +30,7 @@ impl Vitals {
             freshness,
             drain: Drain::default(),
             uploads: Outcomes::new(&OUTCOMES),
-            buckets: Default::default(),
-            waited_us: 0.into(),
+            waits: Latency::default(),
         }
     }
 
@@ -79,10 +69,7 @@ impl Vitals {
                 Outcome::Invalid => "invalid",
             });
         }
-        let (waited_us, count) = (arrived.elapsed().as_micros() as u64, outcomes.len() as u64);
-        self.buckets[BUCKETS_MS.partition_point(|end_ms| end_ms * 1000 < waited_us)]
-            .fetch_add(count, Relaxed);
-        self.waited_us.fetch_add(count * waited_us, Relaxed);
+        self.waits.observe(arrived.elapsed(), outcomes.len() as u64);
     }
 }
 
@@ -97,29 +84,22 @@ impl Health for Vitals {
     fn measure(&self, metrics: &mut Metrics) {
         self.mirror.read(|catalog| metrics.log(catalog.position().size(), catalog.position().time()));
         metrics.gauge("front_has_offer", "Whether it has an offer for phones.", self.has_offer().into());
-        metrics.describe(
-            "front_reaches",
-            "gauge",
-            "Whether it is in touch with the ledger, and with each group on offer.",
-        );
-        metrics.sample("front_reaches{target=\"the ledger\"}", u8::from(self.follows_ledger()));
-        for (group, is_reachable) in self.groups_on_offer() {
-            metrics.sample(&format!("front_reaches{{target=\"group {group}\"}}"), u8::from(is_reachable));
-        }
+        let groups =
+            self.groups_on_offer().into_iter().map(|(group, is_up)| (format!("group {group}"), is_up));
+        let targets = [("the ledger".to_owned(), self.follows_ledger())].into_iter().chain(groups);
+        let help = "Whether it is in touch with the ledger, and with each group on offer.";
+        metrics.gauges("front_reaches", help, "target", targets.map(|(name, is_up)| (name, is_up.into())));
         self.drain.measure(metrics);
         self.uploads.measure(metrics, "uploads_total", "Uploads, by answer. A retry counts again.");
-        metrics.describe(
+        metrics.latency(
             "upload_seconds",
-            "histogram",
             "From an upload's last byte until its group's answer.",
+            &self.waits,
         );
-        let ends = BUCKETS_MS.iter().map(|end_ms| (*end_ms as f64 / 1e3).to_string()).chain(["+Inf".into()]);
-        let mut so_far = 0;
-        for (end, count) in ends.zip(&self.buckets) {
-            so_far += count.load(Relaxed);
-            metrics.sample(&format!("upload_seconds_bucket{{le=\"{end}\"}}"), so_far);
-        }
-        metrics.sample("upload_seconds_sum", self.waited_us.load(Relaxed) as f64 / 1e6);
-        metrics.sample("upload_seconds_count", so_far);
+        metrics.latency(
+            "front_batch_seconds",
+            "From sending a batch until a node's answer.",
+            &self.groups.latency(),
+        );
     }
 }

@@ -18,15 +18,12 @@ use http::{
 };
 use protocol::{Hash, Slot};
 use query::alerts::HISTORY_HOURS;
+use results::{Alert, Watched};
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use tokio::{sync::watch, time::sleep};
 use transport::{Client, Problem, StatusCode};
 
-use crate::{
-    api::{Alert, Watched},
-    config::WebhookConfig,
-    spares::Spares,
-};
+use crate::{config::WebhookConfig, spares::Spares};
 
 /// Between two looks for alerts. It doubles with each failure, up to the second.
 const PAUSE: Duration = Duration::from_secs(5);

@@ -31,6 +31,7 @@ pub struct Clerk {
     /// When the holder last answered us.
     pub forwarded_at: watch::Receiver<Option<Instant>>,
     pub archive: Arc<Archive>,
+    pub commits: transport::Latency,
 }
 
 pub struct Errand {
@@ -93,6 +94,11 @@ impl Clerk {
     }
 
     pub fn measure(&self, metrics: &mut Metrics) {
+        metrics.latency(
+            "issuer_commit_seconds",
+            "Recording a batch of tokens at the keepers, and on its disk.",
+            &self.commits,
+        );
         if let Standing::Standby { keepers } = *self.standing.borrow() {
             metrics.gauge(
                 "issuer_standby_keepers",

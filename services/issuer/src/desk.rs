@@ -76,6 +76,7 @@ struct Book {
     first_run: watch::Receiver<u32>,
     standing: watch::Sender<Standing>,
     offer: watch::Sender<Option<Contents>>,
+    commits: transport::Latency,
 }
 
 impl Desk {
@@ -98,6 +99,7 @@ impl Desk {
             first_run: first_run.subscribe(),
             standing: watch::Sender::new(Standing::Lacks(LACKS_KEEPERS.into())),
             offer: watch::Sender::new(None),
+            commits: Default::default(),
         };
         archive.follow(&book.contents.manifest);
         let clerk = Clerk {
@@ -105,6 +107,7 @@ impl Desk {
             first_run,
             standing: book.standing.subscribe(),
             offer: book.offer.subscribe(),
+            commits: book.commits.clone(),
             writing_since: book.journal.writing_since(),
             forwarded_at: forwarded_at.subscribe(),
             archive,

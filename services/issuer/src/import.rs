@@ -243,7 +243,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn op85_an_issuer_whose_file_is_from_before_a_rotation_knows_why_it_cannot_start() {
+    async fn an_issuer_whose_file_is_from_before_a_rotation_knows_why_it_cannot_start() {
         let [first, rotated] = [(); 2].map(|()| BearerToken::generate());
         let (name, token) = (RegisterName { day: 5, writer: 7 }, RoleToken::generate());
         let (old, new) = (Tags::new(&[&first], &[], None), Tags::new(&[&first], &[&rotated], None));

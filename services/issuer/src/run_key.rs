@@ -136,7 +136,7 @@ mod tests {
     }
 
     #[test]
-    fn ph30_a_register_gives_a_hint_of_a_new_line_and_still_knows_the_request_of_an_old_one() {
+    fn a_register_gives_a_hint_of_a_new_line_and_still_knows_the_request_of_an_old_one() {
         let (key, mut table) = (key(1, 1), id_table::IdTable::default());
         let [asked, other] = [[1; RSA_BYTES], [2; RSA_BYTES]];
         let old = keyed(&key.secret, b"request\n", &asked);

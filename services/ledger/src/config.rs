@@ -116,10 +116,6 @@ impl Config {
         self.rank_of(&self.machine)
     }
 
-    pub(crate) fn is_majority(&self, machines: usize) -> bool {
-        machines > self.machines.len() / 2
-    }
-
     pub(crate) fn aggregator_client(&self) -> Client {
         Client::holding(self.token.shown_to(Party::Aggregator)).allowing_for_narrow_lines()
     }

@@ -15,6 +15,7 @@ mod in_hand;
 mod lookup;
 mod losses;
 mod mates;
+mod pace;
 mod partials;
 pub(crate) mod ranks;
 mod refill;

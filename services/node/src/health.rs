@@ -87,8 +87,7 @@ impl Health for Node {
         let help = "Uploads that all groups counted in the last hour that had any, each token once.";
         metrics.gauge("last_hour_uploads", help, last.map_or(0, |(_, uploads)| uploads));
         if let Some(build) = self.current_build() {
-            metrics.describe("build_info", "gauge", "The build, as its chip measured it.");
-            metrics.sample(&format!("build_info{{measurement=\"{build}\"}}"), 1);
+            metrics.gauges("build_info", "The build, as its chip measured it.", "measurement", [(build, 1)]);
         }
         self.intake.measure(metrics);
         self.counter.measure(metrics, self.config.reserve_bytes);

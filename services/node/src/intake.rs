@@ -31,7 +31,7 @@ use tokio::{
     sync::{RwLock, Semaphore},
     time::{Instant, timeout},
 };
-use transport::{Metrics, Problem, read_body};
+use transport::{Latency, Metrics, Problem, read_body};
 
 use self::verdicts::{Lookups, verdicts};
 use crate::Node;
@@ -53,6 +53,7 @@ pub(crate) struct Intake {
     saved_uploads: AtomicU64,
     saved_batches: AtomicU64,
     late_uploads: AtomicU64,
+    commits: Latency,
 }
 
 impl Intake {
@@ -71,6 +72,7 @@ impl Intake {
             saved_uploads: 0.into(),
             saved_batches: 0.into(),
             late_uploads: 0.into(),
+            commits: Latency::default(),
         }
     }
 
@@ -106,9 +108,13 @@ impl Intake {
             ("saved_batches_total", "Batches that this process has committed.", &self.saved_batches),
             ("late_uploads_total", "Uploads for a closed hour, once for each token.", &self.late_uploads),
         ] {
-            metrics.describe(name, "counter", help);
-            metrics.sample(name, count.load(Relaxed));
+            metrics.counter(name, help, count.load(Relaxed));
         }
+        metrics.latency(
+            "node_commit_seconds",
+            "Saving a batch at the stores, and its end at the keepers.",
+            &self.commits,
+        );
     }
 }
 
@@ -190,6 +196,7 @@ async fn save(
             digests: digests(uploads, section),
         })
     };
+    let _timer = node.intake.commits.start();
     loop {
         let first_slot = node.writing.first_slot().ok_or(AppendError::NotReady)?;
         sections.retain(|section| section.header.slot >= first_slot);

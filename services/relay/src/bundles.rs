@@ -15,6 +15,7 @@ use protocol::{
 use rand::seq::SliceRandom;
 use serving::Backlog;
 use tokio::{runtime::Handle, sync::oneshot, time::sleep};
+use transport::Latency;
 
 use crate::{fronts::Fronts, route::Route};
 
@@ -33,6 +34,7 @@ pub(crate) type Delivery = oneshot::Receiver<Option<Outcome>>;
 type Waiting = (Bytes, oneshot::Sender<Option<Outcome>>);
 
 pub(crate) struct Bundles {
+    pub latency: Latency,
     fronts: Arc<Fronts>,
     backlog: Arc<Backlog>,
     /// Where bundles are timed and sent, whichever thread filled them.
@@ -55,7 +57,13 @@ struct Lane {
 
 impl Bundles {
     pub fn new(fronts: Arc<Fronts>) -> Arc<Self> {
-        Arc::new(Self { fronts, backlog: Arc::default(), home: Handle::current(), lanes: Mutex::default() })
+        Arc::new(Self {
+            latency: Latency::default(),
+            fronts,
+            backlog: Arc::default(),
+            home: Handle::current(),
+            lanes: Mutex::default(),
+        })
     }
 
     /// Whether a check-in begun now would only wait. Not while a group on offer has nothing to do: to refuse its phones
@@ -111,12 +119,13 @@ impl Bundles {
         );
         (lane.bytes, lane.departed) = (0, lane.departed + 1);
         let (backlog, on_the_way) = (self.backlog.clone(), lane.on_the_way.clone());
+        let timer = self.latency.start();
         self.home.spawn(async move {
             waiting.shuffle(&mut rand::rng());
             let (uploads, phones): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
             let place = backlog.join(uploads.len(), Instant::now());
             let outcomes = route.send(uploads).await;
-            drop(on_the_way);
+            drop((on_the_way, timer));
             if outcomes.iter().flatten().any(|outcome| matches!(outcome, Outcome::Receipt(_))) {
                 serving::expect_burst(place.answered(Instant::now()));
             }

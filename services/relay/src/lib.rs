@@ -15,6 +15,7 @@ mod reads;
 mod route;
 mod server;
 mod shown;
+mod window;
 
 pub use config::Config;
 pub use server::run;

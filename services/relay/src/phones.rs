@@ -175,10 +175,13 @@ impl Health for Phones {
         self.drain.measure(metrics);
         let help = "Uploads and other encapsulated requests, by answer.";
         self.forwarded.measure(metrics, "relay_forwarded_total", help);
-        metrics.describe("relay_links", "gauge", "Connections open to each front.");
-        for (front, links) in self.fronts.links() {
-            metrics.sample(&format!("relay_links{{front={front:?}}}"), links);
-        }
+        let links = self.fronts.links().map(|(front, links)| (front, links as u64));
+        metrics.gauges("relay_links", "Connections open to each front.", "front", links);
+        metrics.latency(
+            "relay_bundle_seconds",
+            "From sending a bundle until a front's answer.",
+            &self.bundles.latency,
+        );
     }
 }
 

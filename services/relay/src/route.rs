@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     fronts::{Fronts, says},
     link::{Errand, Failure, Stream},
+    window::Window,
 };
 
 /// A front that settles no bundle for this long, while it has one, may be cut off from the group. It outlasts an
@@ -34,6 +35,7 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 pub(crate) struct Route {
     fronts: Arc<Fronts>,
     home: usize,
+    window: Window,
     state: Mutex<State>,
 }
 
@@ -63,6 +65,7 @@ impl Route {
         Self {
             fronts,
             home,
+            window: Window::default(),
             state: Mutex::new(State {
                 current: home,
                 settled: now,
@@ -75,6 +78,7 @@ impl Route {
 
     /// One outcome for each upload, or `None` if no front has passed them on.
     pub async fn send(self: &Arc<Self>, uploads: Batch) -> Option<Vec<Outcome>> {
+        let place = self.window.enter(uploads.len(), Instant::now())?;
         let (count, body) = (uploads.len(), Some(("application/octet-stream", encode(&uploads).into())));
         let errand = Errand { path: PathAndQuery::from_static(BUNDLE_PATH), body };
         drop(uploads);
@@ -89,6 +93,9 @@ impl Route {
             () = self.falls_silent(current) => None,
         };
         let reply = early.as_ref().map(|(_, reply)| reply);
+        if matches!(reply, Some(Reply::Overloaded)) {
+            place.was_one_too_many(Instant::now());
+        }
         if !reply.is_some_and(|reply| reply.is_settled() || matches!(reply, Reply::Overloaded))
             && let Some(second) = self.fronts.stream(self.hedge_for(first_front)).await
             // The same front is worth a second try only if the first never reached its handler, or lost its link.

@@ -11,7 +11,7 @@ use transport::{Limits, health_routes, listen, serve, serve_as};
 use crate::{Config, fronts::Fronts, mirror::Mirror, phones::Phones};
 
 /// Longer rounds fill the vector lanes and keep the caches warm, but a check-in waits for four of them.
-const ROUND: Duration = Duration::from_millis(5);
+const ROUND: Duration = Duration::from_millis(3);
 
 /// Serves until SIGTERM or SIGINT, and then drains.
 pub async fn run(config: Config) -> anyhow::Result<()> {

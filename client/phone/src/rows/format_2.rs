@@ -40,7 +40,7 @@ mod tests {
     use crate::{Action, Columns, Warning};
 
     #[test]
-    fn ph81_ph82_no_action_sends_a_warning_again_that_format_2_may_have_counted_with_another() {
+    fn no_action_sends_a_warning_again_that_format_2_may_have_counted_with_another() {
         let (id, settled) = (WarningId(1), Cursor::Settled.bit());
         for (waiting, sealed) in [(0, 0), (0, settled), (settled, 0)] {
             let event = Event::from(Warning::new(Columns::default())).at(0);

@@ -145,7 +145,7 @@ fn an_action_is_not_credited_to_equal_warnings_whose_names_have_made_way() {
 }
 
 #[test]
-fn kd3_a_late_action_counts_once_and_its_warning_is_not_counted_again() {
+fn a_late_action_counts_once_and_its_warning_is_not_counted_again() {
     let is_reported = Expr::column("action").is_one_of(&["reported"]);
     let count_if =
         job_with("if", |job| job.question = Question::of(WARNINGS).selecting(WARNINGS, is_reported).text());
@@ -173,7 +173,7 @@ fn kd3_a_late_action_counts_once_and_its_warning_is_not_counted_again() {
 }
 
 #[test]
-fn jn18_a_weekly_phone_that_runs_just_after_midnight_sends_every_day_once() {
+fn a_weekly_phone_that_runs_just_after_midnight_sends_every_day_once() {
     let blocked = Question::of(WARNINGS).filtered(Expr::column("action").is_one_of(&["blocked"]));
     let days = [1, 2, 7].map(|days_ago| {
         let question = Question::of(phone::CHECK_INS)
@@ -230,13 +230,13 @@ fn told_of_late(job: Job, actions: &[Action], scans: usize) -> u64 {
 }
 
 #[test]
-fn ph40_a_warning_that_leaves_a_filter_and_comes_back_is_not_counted_again() {
+fn a_warning_that_leaves_a_filter_and_comes_back_is_not_counted_again() {
     let untrusted = counting("untrusted", Expr::column("action").is_one_of(&["none", "reported"]));
     assert_eq!(told_of_late(untrusted, &[Action::Trusted, Action::Reported], 0), 0);
 }
 
 #[test]
-fn kd3b_an_action_that_the_user_comes_back_to_counts_once() {
+fn an_action_that_the_user_comes_back_to_counts_once() {
     use Action::{Blocked, Trusted};
     let mut world = World::new([with_action("trusted")]);
     let mut phone = world.phone();
@@ -250,7 +250,7 @@ fn kd3b_an_action_that_the_user_comes_back_to_counts_once() {
 }
 
 #[test]
-fn ph41_a_late_action_adds_nothing_to_a_rate_of_first_rows_nor_to_a_second_bucket() {
+fn a_late_action_adds_nothing_to_a_rate_of_first_rows_nor_to_a_second_bucket() {
     let is = |action| Expr::column("action").is_one_of(&[action]);
     let first = |expr: Expr| Expr::First(1, expr.into());
     let told =
@@ -266,12 +266,12 @@ fn ph41_a_late_action_adds_nothing_to_a_rate_of_first_rows_nor_to_a_second_bucke
 }
 
 #[test]
-fn ph43_a_flood_of_other_events_does_not_end_the_wait_for_a_late_action() {
+fn a_flood_of_other_events_does_not_end_the_wait_for_a_late_action() {
     assert_eq!(told_of_late(with_action("reported"), &[Action::Reported], 1001), 1);
 }
 
 #[test]
-fn ph44_a_weekly_phone_too_gives_its_user_three_hours_to_act() {
+fn a_weekly_phone_too_gives_its_user_three_hours_to_act() {
     let question = Question::of(WARNINGS).filtered(Expr::column("action").is_one_of(&["none"]));
     let mut world = World::new([job_with("by day", |job| {
         job.question = Question { whole_days: true, ..question }.text()
@@ -309,7 +309,7 @@ fn known_issue_h16_an_events_age_is_right_though_the_clock_is_set_before_the_che
 }
 
 #[test]
-fn ph55_counted_warnings_make_way_for_the_names_of_20_000_fresh_ones_and_no_more() {
+fn counted_warnings_make_way_for_the_names_of_20_000_fresh_ones_and_no_more() {
     for (counted, burst, acts_on_fresh) in [(950, 19_000, true), (1, 40_000, false)] {
         let mut world = World::new([with_action("reported")]);
         let mut phone = world.phone();
@@ -326,7 +326,7 @@ fn ph55_counted_warnings_make_way_for_the_names_of_20_000_fresh_ones_and_no_more
     }
 }
 
-/// An aggregator adds 1 to `uploads` for each cell. See journal/bug-ap72-a-late-action-counts-in-uploads.md.
+/// An aggregator adds 1 to `uploads` for each cell. See journal/bugs/ap72-a-late-action-counts-in-uploads.md.
 #[test]
 #[should_panic(expected = "it is in uploads twice")]
 fn known_issue_ap72_a_phone_that_was_warned_on_one_day_is_in_uploads_once() {

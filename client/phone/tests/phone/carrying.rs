@@ -124,7 +124,7 @@ fn an_event_is_in_at_most_eight_uploads() {
 }
 
 #[test]
-fn kd10_an_event_is_carried_however_long_the_phone_stays_away() {
+fn an_event_is_carried_however_long_the_phone_stays_away() {
     for days in [7, 8, 20] {
         let mut world = World::new([job("a")]);
         let mut phone = warned(&world);
@@ -137,7 +137,7 @@ fn kd10_an_event_is_carried_however_long_the_phone_stays_away() {
 }
 
 #[test]
-fn kd10_an_upload_that_never_left_is_not_one_of_an_events_eight() {
+fn an_upload_that_never_left_is_not_one_of_an_events_eight() {
     // Whether each day's upload leaves, to be refused.
     for (days, is_kept) in
         [("---------", true), ("-+--++++++--", true), ("+-+-++++++", false), ("--++++++++", false)]
@@ -159,7 +159,7 @@ fn kd10_an_upload_that_never_left_is_not_one_of_an_events_eight() {
 }
 
 #[test]
-fn kd10_an_event_counts_though_seven_uploads_in_a_row_were_refused() {
+fn an_event_counts_though_seven_uploads_in_a_row_were_refused() {
     let mut world = World::new([job("a")]);
     let mut phone = warned(&world);
     (0..7).for_each(|_| drop(a_day(&mut world, &mut phone, Verdict::Refused)));
@@ -208,7 +208,7 @@ fn an_upload_may_have_left_if_the_app_was_killed_during_an_attempt() {
 }
 
 #[test]
-fn ph11_sealed_events_that_made_way_are_counted_as_dropped_only_if_their_upload_did_not_count() {
+fn sealed_events_that_made_way_are_counted_as_dropped_only_if_their_upload_did_not_count() {
     for (verdict, dropped) in [(Verdict::Saved, 0), (Verdict::Refused, 200)] {
         let mut world = World::new([job("a")]);
         let mut phone = world.phone();
@@ -223,7 +223,7 @@ fn ph11_sealed_events_that_made_way_are_counted_as_dropped_only_if_their_upload_
 }
 
 #[test]
-fn kd6_a_phone_keeps_its_events_while_the_ledger_shows_the_present_hour_as_lost() {
+fn a_phone_keeps_its_events_while_the_ledger_shows_the_present_hour_as_lost() {
     let mut world = World::new([job("a")]);
     let (mut phone, key) = (warned(&world), world.key());
     let slots = protocol::Slots::starting(Slot::at(world.time), 1);

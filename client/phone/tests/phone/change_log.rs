@@ -119,7 +119,7 @@ fn sealing_and_opting_out_each_wipe_the_change_log() {
 }
 
 #[test]
-fn jo4_no_flipped_bit_in_the_state_loses_a_warning() {
+fn no_flipped_bit_in_the_state_loses_a_warning() {
     let config = real(&World::new([job("a")]));
     let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
     // The first is in the frame, and the second in the first block of the log.
@@ -136,7 +136,7 @@ fn jo4_no_flipped_bit_in_the_state_loses_a_warning() {
 }
 
 #[test]
-fn k20e_a_full_disk_keeps_a_thousand_small_writes_in_order_across_restarts() {
+fn a_full_disk_keeps_a_thousand_small_writes_in_order_across_restarts() {
     let config = real(&World::new([job("a")]));
     let mut phone = Phone::open(config.clone(), Flash::default()).unwrap();
     phone.record(warning(0)).unwrap();
@@ -172,7 +172,7 @@ fn a_write_to_the_change_log_that_is_torn_loses_no_earlier_one() {
 }
 
 #[test]
-fn ap41_a_verdict_that_an_old_file_on_a_full_disk_had_no_place_for_is_asked_for_again() {
+fn a_verdict_that_an_old_file_on_a_full_disk_had_no_place_for_is_asked_for_again() {
     let mut world = World::new([job("a")]);
     let config = real(&world).inquiring();
     let mut phone = Phone::open(config.clone(), Flash::default()).unwrap();
@@ -194,7 +194,7 @@ fn ap41_a_verdict_that_an_old_file_on_a_full_disk_had_no_place_for_is_asked_for_
 }
 
 #[test]
-fn ap13_a_pending_upload_gets_its_verdict_on_a_full_disk_and_keeps_it() {
+fn a_pending_upload_gets_its_verdict_on_a_full_disk_and_keeps_it() {
     for (verdict, carried) in [(phone::Verdict::Saved, 0), (phone::Verdict::Refused, 1)] {
         let mut world = World::new([job("a")]);
         let config = real(&world);
@@ -214,7 +214,7 @@ fn ap13_a_pending_upload_gets_its_verdict_on_a_full_disk_and_keeps_it() {
 }
 
 #[test]
-fn ap14_an_opt_in_that_failed_does_not_take_effect_at_the_next_launch() {
+fn an_opt_in_that_failed_does_not_take_effect_at_the_next_launch() {
     let config = crate::metering::real_config(&World::new([]));
     let mut phone =
         Phone::open(config.clone(), Flash { most_bytes: Some(1000), ..Flash::default() }).unwrap();
@@ -223,7 +223,7 @@ fn ap14_an_opt_in_that_failed_does_not_take_effect_at_the_next_launch() {
 }
 
 #[test]
-fn ph51_on_a_full_disk_no_zeroed_block_loses_a_warning_however_full_the_change_log_is() {
+fn on_a_full_disk_no_zeroed_block_loses_a_warning_however_full_the_change_log_is() {
     let config = real(&World::new([]));
     let on_full_disk = |files: &MemoryStorage| {
         let lacks_room = Some(io::ErrorKind::StorageFull);

@@ -33,7 +33,7 @@ fn after_waiting(days: usize) -> (World, Phone<MemoryStorage>) {
 }
 
 #[test]
-fn ph14_the_days_that_do_not_fit_in_one_upload_go_in_the_next() {
+fn the_days_that_do_not_fit_in_one_upload_go_in_the_next() {
     let (mut world, mut phone) = after_waiting(19);
     let covered = [(); 4].map(|()| {
         world.pass(24);
@@ -43,7 +43,7 @@ fn ph14_the_days_that_do_not_fit_in_one_upload_go_in_the_next() {
 }
 
 #[test]
-fn ph15_an_upload_covers_the_hours_in_which_witnessed_time_stood_still() {
+fn an_upload_covers_the_hours_in_which_witnessed_time_stood_still() {
     let (mut world, mut phone) = start();
     world.pass(16);
     assert_eq!(hours(&mut world, &mut phone, 8), 24);
@@ -73,7 +73,7 @@ fn uploads_after(gaps: &[u64], refused: Option<usize>) -> Vec<[u64; 2]> {
 }
 
 #[test]
-fn ph14_each_upload_after_a_long_wait_has_the_events_of_as_many_days_as_it_covers() {
+fn each_upload_after_a_long_wait_has_the_events_of_as_many_days_as_it_covers() {
     let of_days = |days: u64| [24 * days, days];
     assert_eq!(uploads_after(&[20, 1, 1, 1], None), [8, 8, 6, 1].map(of_days));
     assert_eq!(uploads_after(&[20, 1, 1, 1, 1], Some(0)), [8, 8, 7, 1].map(of_days));
@@ -102,7 +102,7 @@ fn known_issue_ph14b_a_phone_that_always_waits_nine_days_covers_them_all() {
 }
 
 #[test]
-fn ph45_the_first_upload_after_an_update_gives_the_size_of_the_old_schema() {
+fn the_first_upload_after_an_update_gives_the_size_of_the_old_schema() {
     let question =
         Question::of(CHECK_INS).selecting("warnings", Expr::column(phone::coverage::SCHEMA_SIZE)).text();
     let mut world =

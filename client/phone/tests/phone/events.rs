@@ -438,7 +438,7 @@ fn a_link_in_brackets_at_the_end_of_a_sentence_gives_its_own_domain() {
 }
 
 #[test]
-fn ph6_rows_from_before_an_update_count_only_for_the_jobs_that_the_old_app_could_answer() {
+fn rows_from_before_an_update_count_only_for_the_jobs_that_the_old_app_could_answer() {
     let asking = |column: &str, name| {
         let question =
             Question::of(phone::WARNINGS).selecting("some", Expr::column(column).is_one_of(&[name]));
@@ -501,7 +501,7 @@ fn told_after_an_update_of_the_sdk(column: &str, earlier: Columns) -> Vec<u64> {
 }
 
 #[test]
-fn ph6b_rows_of_an_earlier_sdk_that_all_lack_a_required_column_count_for_no_job_that_reads_it() {
+fn rows_of_an_earlier_sdk_that_all_lack_a_required_column_count_for_no_job_that_reads_it() {
     let earlier = Columns::default().integer("n", 1);
     assert_eq!(told_after_an_update_of_the_sdk("surface", earlier.clone()), [1, 3, 1]);
     assert_eq!(told_after_an_update_of_the_sdk("n", earlier.clone()), [3, 3, 1]);

@@ -84,7 +84,7 @@ fn no_recovery_turns_collection_on() {
 }
 
 #[test]
-fn jn30_a_flipped_bit_in_the_number_of_a_files_format_loses_nothing() {
+fn a_flipped_bit_in_the_number_of_a_files_format_loses_nothing() {
     let mut world = World::new([job("a")]).with_tokens();
     let mut phone = world.phone();
     world.fetch_tokens_via(&mut phone, |_, response| response).unwrap();
@@ -118,14 +118,14 @@ fn reopened(change: impl FnOnce(&mut Vec<u8>)) -> Phone<MemoryStorage> {
 const TAIL_BYTES: usize = 8192;
 
 #[test]
-fn ph53_a_file_of_an_earlier_format_is_replaced_before_anything_is_logged_in_it() {
+fn a_file_of_an_earlier_format_is_replaced_before_anything_is_logged_in_it() {
     let phone = reopened(|file| file[4] = 3);
     assert_eq!(phone.events().count(), 20);
     assert!(phone.into_storage().read(File::State).unwrap().unwrap()[4] > 3);
 }
 
 #[test]
-fn ph51_a_zeroed_block_of_the_change_log_loses_nothing() {
+fn a_zeroed_block_of_the_change_log_loses_nothing() {
     let config = World::new([]).config().with_clock(Arc::new(Stopped));
     // Small warnings share a page. Large ones have one each, up to half of the log and past it.
     for (warnings, length) in [(20, 1), (31, 1500), (40, 1500)] {

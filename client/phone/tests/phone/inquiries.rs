@@ -41,7 +41,7 @@ fn times_counted(world: &World) -> usize {
 }
 
 #[test]
-fn s11_a_warning_counts_once_whether_its_upload_or_the_receipt_was_lost() {
+fn a_warning_counts_once_whether_its_upload_or_the_receipt_was_lost() {
     for (has_arrived, verdict) in [(false, Verdict::Refused), (true, Verdict::Saved)] {
         for days in [1, 2, 7] {
             let (mut world, mut phone) = unanswered(has_arrived);
@@ -55,7 +55,7 @@ fn s11_a_warning_counts_once_whether_its_upload_or_the_receipt_was_lost() {
 }
 
 #[test]
-fn ph12_a_phone_keeps_its_events_while_the_group_cannot_answer() {
+fn a_phone_keeps_its_events_while_the_group_cannot_answer() {
     let (mut world, mut phone) = unanswered(false);
     for _ in 0..7 {
         world.pass(24);
@@ -116,7 +116,7 @@ fn known_issue_kd17_jn20_a_host_that_logs_a_false_list_has_no_event_counted_twic
 }
 
 #[test]
-fn nd50_an_inquiry_is_encapsulated_to_the_gateway_key_that_is_on_offer_now() {
+fn an_inquiry_is_encapsulated_to_the_gateway_key_that_is_on_offer_now() {
     let [old, new] = [1, 2].map(|seed| protocol::SecretKey::new(&[seed; 32]).public());
     assert_ne!(old.0[0], new.0[0]);
     let mut world = World::new([job("a")]);

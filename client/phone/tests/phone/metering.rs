@@ -406,7 +406,7 @@ fn a_new_installation_answers_a_running_job_from_its_second_day_if_the_noise_cov
 }
 
 #[test]
-fn ph4_an_upload_on_the_day_of_the_first_view_leaves_the_rows_for_the_jobs_that_it_must_skip() {
+fn an_upload_on_the_day_of_the_first_view_leaves_the_rows_for_the_jobs_that_it_must_skip() {
     for has_newer_job in [false, true] {
         let newer =
             has_newer_job.then(|| job_with("newer", |job| job.slots = Slots::starting(slot(1, 11), 48)));

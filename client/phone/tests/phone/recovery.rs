@@ -247,7 +247,7 @@ fn tells(world: &mut World, app: &mut App) -> bool {
 }
 
 #[test]
-fn pv2_a_reinstall_with_a_slow_clock_and_an_old_view_gives_no_job_a_second_budget() {
+fn a_reinstall_with_a_slow_clock_and_an_old_view_gives_no_job_a_second_budget() {
     let (mut world, vault) = (with_long_runs([two_uploads(1, 28)]), Vault::default());
     let (mut past, mut told) = (world.clone(), 0);
     world.pass(24);
@@ -260,7 +260,7 @@ fn pv2_a_reinstall_with_a_slow_clock_and_an_old_view_gives_no_job_a_second_budge
 }
 
 #[test]
-fn pv7_a_restore_with_a_slow_clock_and_an_old_view_gives_no_job_a_second_budget() {
+fn a_restore_with_a_slow_clock_and_an_old_view_gives_no_job_a_second_budget() {
     let (mut world, vault) = (with_long_runs([two_uploads(33, 28)]), Vault::default());
     let (mut past, mut app) = (world.clone(), install_real(&world, &vault));
     fetch(&mut past, &mut app).unwrap();
@@ -274,7 +274,7 @@ fn pv7_a_restore_with_a_slow_clock_and_an_old_view_gives_no_job_a_second_budget(
 }
 
 #[test]
-fn k4c_a_folder_that_is_moved_aside_and_back_answers_no_job_twice_a_day_without_tokens() {
+fn a_folder_that_is_moved_aside_and_back_answers_no_job_twice_a_day_without_tokens() {
     let (mut world, vault) = (World::new([job("a")]), Vault::default());
     let mut apps = [(); 2].map(|()| install_real(&world, &vault));
     apps.iter_mut().for_each(|app| _ = world.refresh(app).unwrap());
@@ -284,7 +284,7 @@ fn k4c_a_folder_that_is_moved_aside_and_back_answers_no_job_twice_a_day_without_
 }
 
 #[test]
-fn ph8_a_second_account_on_a_device_never_sends_the_request_of_the_first() {
+fn a_second_account_on_a_device_never_sends_the_request_of_the_first() {
     for is_reinstalled in [false, true] {
         let (mut first, vault) = (with_long_runs([job("a")]), Vault::default());
         let (mut second, mut app) = (first.clone(), install(&first, &vault));
@@ -302,7 +302,7 @@ fn ph8_a_second_account_on_a_device_never_sends_the_request_of_the_first() {
 }
 
 #[test]
-fn ap2_two_folders_with_one_vault_upload_once_a_day_for_each_account() {
+fn two_folders_with_one_vault_upload_once_a_day_for_each_account() {
     for accounts in [1, 2] {
         let (mut world, vault) = (with_long_runs([job("a")]), Vault::default());
         let mut apps = [0, 1].map(|place| install_at(place, world.config(), &vault));
@@ -349,7 +349,7 @@ fn with_vault_of_format_1(world: &World) -> (Vault, impl Fn(&World) -> Bytes + u
 }
 
 #[test]
-fn ph70_a_token_that_the_last_release_fetched_is_recovered_though_no_hint_names_it() {
+fn a_token_that_the_last_release_fetched_is_recovered_though_no_hint_names_it() {
     for is_named in [false, true] {
         let mut world = with_long_runs([job("a")]);
         let (vault, request) = with_vault_of_format_1(&world);
@@ -372,7 +372,7 @@ fn ph70_a_token_that_the_last_release_fetched_is_recovered_though_no_hint_names_
 }
 
 #[test]
-fn ph70_the_last_releases_secret_is_tried_only_for_the_runs_that_it_can_have_fetched() {
+fn the_last_releases_secret_is_tried_only_for_the_runs_that_it_can_have_fetched() {
     let mut world = with_long_runs([]);
     let (vault, request) = with_vault_of_format_1(&world);
     let is_tried = [(); 3].map(|()| {
@@ -388,7 +388,7 @@ fn ph70_the_last_releases_secret_is_tried_only_for_the_runs_that_it_can_have_fet
 }
 
 #[test]
-fn ph80_that_limit_holds_though_the_vault_keeps_nothing() {
+fn that_limit_holds_though_the_vault_keeps_nothing() {
     let mut world = with_long_runs([]);
     let (vault, request) = with_vault_of_format_1(&world);
     let mut app = install(&world, &vault);
@@ -432,7 +432,7 @@ fn is_linked(of: impl Fn(&[u8]) -> Bytes, names: Option<[&str; 2]>) -> bool {
 }
 
 #[test]
-fn ph8_an_issuer_that_answers_409_is_not_sent_another_accounts_request() {
+fn an_issuer_that_answers_409_is_not_sent_another_accounts_request() {
     let without_hint = |_: &[u8]| hint::Conflict::new(None).body().into();
     let of_another_request = |request: &[u8]| conflict_with(&[&request[..3], &[7; 256]].concat());
     assert!(!is_linked(without_hint, None) && !is_linked(of_another_request, None));
@@ -459,7 +459,7 @@ fn known_issue_ph70b_an_app_that_was_updated_before_the_issuer_recovers_the_toke
 }
 
 #[test]
-fn ap15_a_vault_that_seemed_empty_once_still_gives_a_reinstalled_app_its_token() {
+fn a_vault_that_seemed_empty_once_still_gives_a_reinstalled_app_its_token() {
     let (mut world, vault) = (with_long_runs([]), Vault::default());
     let mut apps = [(); 2].map(|()| install(&world, &vault));
     fetch(&mut world, &mut apps[0]).unwrap();
@@ -526,7 +526,7 @@ fn known_issue_jn31_two_devices_with_copies_of_one_vault_do_not_both_upload_in_a
 }
 
 #[test]
-fn ph30_accounts_share_no_request_named_or_not_and_a_reinstall_still_gets_its_token() {
+fn accounts_share_no_request_named_or_not_and_a_reinstall_still_gets_its_token() {
     for are_named in [true, false] {
         let (mut alices, vault) = (with_long_runs([]), Vault::default());
         let mut bobs = alices.clone();
@@ -549,7 +549,7 @@ fn are_apart(one: &World, other: &World) -> bool {
 }
 
 #[test]
-fn ph52_a_request_that_was_refused_is_not_sent_for_the_next_account_named_or_not() {
+fn a_request_that_was_refused_is_not_sent_for_the_next_account_named_or_not() {
     for are_named in [true, false] {
         let mut alices = with_long_runs([]);
         let mut bobs = alices.clone();
@@ -564,7 +564,7 @@ fn ph52_a_request_that_was_refused_is_not_sent_for_the_next_account_named_or_not
 }
 
 #[test]
-fn ph52_a_request_that_got_no_answer_is_sent_again_only_for_its_own_named_account() {
+fn a_request_that_got_no_answer_is_sent_again_only_for_its_own_named_account() {
     let mut alices = with_long_runs([]);
     let (mut bobs, mut app) = (alices.clone(), install(&alices, &Vault::default()));
     for (world, name) in [(&mut alices, "alice"), (&mut bobs, "bob")] {
@@ -577,7 +577,7 @@ fn ph52_a_request_that_got_no_answer_is_sent_again_only_for_its_own_named_accoun
 }
 
 #[test]
-fn ph70_a_token_that_was_fetched_before_the_app_named_its_account_is_recovered() {
+fn a_token_that_was_fetched_before_the_app_named_its_account_is_recovered() {
     let mut world = with_long_runs([]);
     let mut app = install(&world, &Vault::default());
     fetch(&mut world, &mut app).unwrap();

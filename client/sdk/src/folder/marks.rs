@@ -77,7 +77,7 @@ mod tests {
     }
 
     #[test]
-    fn ap9_a_refusal_lasts_on_a_disk_that_can_make_no_file() {
+    fn a_refusal_lasts_on_a_disk_that_can_make_no_file() {
         let (_parent, folder, open) = consenting();
         let full = Folder { create: |_| Err(io::ErrorKind::StorageFull.into()), ..folder.clone() };
         open(&full).name_domains(false).unwrap_err();
@@ -87,7 +87,7 @@ mod tests {
     }
 
     #[test]
-    fn ph9_no_file_that_is_cut_to_nothing_withdraws_the_users_consent() {
+    fn no_file_that_is_cut_to_nothing_withdraws_the_users_consent() {
         let (_parent, folder, open) = consenting();
         for name in folder.names(|name| !name.starts_with("sta")).unwrap() {
             fs::write(folder.path.join(name), []).unwrap();

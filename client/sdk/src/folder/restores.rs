@@ -276,7 +276,7 @@ fn is_believed_without_a_mark_after(command: &str) -> bool {
 }
 
 #[test]
-fn k4f_a_change_of_mode_is_harmless_where_a_stamp_has_only_its_time_of_last_change() {
+fn a_change_of_mode_is_harmless_where_a_stamp_has_only_its_time_of_last_change() {
     for command in ["chmod -R go= tally", "chmod 600 tally/*", "touch tally/*"] {
         assert!(is_believed_without_a_mark_after(command), "{command}");
     }

@@ -132,7 +132,7 @@ fn list_files(life: &Life) -> Vec<String> {
 }
 
 #[test]
-fn kd25_a_phone_that_gets_one_part_of_an_offers_lists_in_each_run_checks_in() {
+fn a_phone_that_gets_one_part_of_an_offers_lists_in_each_run_checks_in() {
     for mishap in [LostRequest, KilledBefore, StoppedBefore] {
         let mut life = Life::new().stoppable();
         (0..2).for_each(|number| drop(offer_a_list(&life, number)));

@@ -72,7 +72,7 @@ fn live_through(all: &'static [Mishap], prepare: fn(Life) -> Life) {
 }
 
 #[test]
-fn ap1_a_download_that_outlasts_every_run_stops_neither_tokens_nor_uploads() {
+fn a_download_that_outlasts_every_run_stops_neither_tokens_nor_uploads() {
     for hours in [&[20][..], &[4, 20]] {
         let mut life = Life::new();
         publish_model(&life, 1);
@@ -83,7 +83,7 @@ fn ap1_a_download_that_outlasts_every_run_stops_neither_tokens_nor_uploads() {
 }
 
 #[test]
-fn ap4_a_model_is_downloaded_at_the_next_run_whatever_became_of_the_last_download_or_the_upload() {
+fn a_model_is_downloaded_at_the_next_run_whatever_became_of_the_last_download_or_the_upload() {
     for start in ["/v1/blobs", "/v1/upload"] {
         let mut life = Life::new();
         publish_model(&life, 1);
@@ -96,7 +96,7 @@ fn ap4_a_model_is_downloaded_at_the_next_run_whatever_became_of_the_last_downloa
 }
 
 #[test]
-fn dl13_the_days_first_check_in_asks_again_for_its_view() {
+fn the_days_first_check_in_asks_again_for_its_view() {
     let (mut life, mut views) = (Life::new(), 0..);
     life.set_network(move |path| {
         (path.starts_with("/v1/view") && views.next() == Some(0)).then_some(NoConnection)
@@ -105,7 +105,7 @@ fn dl13_the_days_first_check_in_asks_again_for_its_view() {
 }
 
 #[test]
-fn dl14_a_pending_upload_is_sent_though_the_timetable_is_lost() {
+fn a_pending_upload_is_sent_though_the_timetable_is_lost() {
     let mut life = Life::new();
     life.befall("/v1/upload", Some(KilledBefore));
     assert!(life.run_at(at(1, 20)).is_none());
@@ -115,7 +115,7 @@ fn dl14_a_pending_upload_is_sent_though_the_timetable_is_lost() {
 }
 
 #[test]
-fn ap5_an_upload_that_the_history_had_no_room_for_is_carried() {
+fn an_upload_that_the_history_had_no_room_for_is_carried() {
     let mut life = Life::new();
     fs::create_dir(life.path(&format!("app/history-{}.new", at(1, 20) / HOUR))).unwrap();
     assert_eq!(code(life.run_at(at(1, 20))), "storage");
@@ -141,7 +141,7 @@ fn withdraws_domains(is_asked_for_them: bool, mishap: Mishap) -> Life {
 }
 
 #[test]
-fn ph10_turning_domains_off_leaves_none_that_was_never_sent() {
+fn turning_domains_off_leaves_none_that_was_never_sent() {
     let life = withdraws_domains(true, NoConnection);
     for file in fs::read_dir(life.path("app")).unwrap().map(|it| it.unwrap().path()) {
         assert!(
@@ -152,7 +152,7 @@ fn ph10_turning_domains_off_leaves_none_that_was_never_sent() {
 }
 
 #[test]
-fn h15_turning_domains_off_keeps_an_upload_that_cannot_name_one_and_reports_any_other_that_gets_no_verdict() {
+fn turning_domains_off_keeps_an_upload_that_cannot_name_one_and_reports_any_other_that_gets_no_verdict() {
     let mut life = withdraws_domains(false, LostRequest);
     assert_eq!((code(life.run_at(at(2, 8))), life.totals()[0]), ("saved".into(), 3));
     let mut life = withdraws_domains(true, LostRequest);
@@ -170,7 +170,7 @@ fn h15_turning_domains_off_keeps_an_upload_that_cannot_name_one_and_reports_any_
 }
 
 #[test]
-fn h15_an_upload_that_may_name_a_domain_is_never_sent_again_and_its_warnings_count_once() {
+fn an_upload_that_may_name_a_domain_is_never_sent_again_and_its_warnings_count_once() {
     for mishap in [LostRequest, LostResponse] {
         let mut life = withdraws_domains(true, mishap);
         life.open().name_domains(true).unwrap();
@@ -188,7 +188,7 @@ fn h15_an_upload_that_may_name_a_domain_is_never_sent_again_and_its_warnings_cou
 }
 
 #[test]
-fn ap10_an_upload_that_a_move_to_another_deployment_gave_up_is_reported() {
+fn an_upload_that_a_move_to_another_deployment_gave_up_is_reported() {
     let mut life = Life::new();
     life.befall("/v1/upload", Some(KilledBefore));
     life.run_at(at(1, 20));
@@ -199,7 +199,7 @@ fn ap10_an_upload_that_a_move_to_another_deployment_gave_up_is_reported() {
 }
 
 #[test]
-fn ap31_a_shared_run_downloads_the_model_too() {
+fn a_shared_run_downloads_the_model_too() {
     let mut life = Life::new();
     publish_model(&life, 1);
     assert!(life.run_at(at(12, 9)).is_some_and(|work| work.tokens.is_some() && work.check_in.is_some()));
@@ -207,7 +207,7 @@ fn ap31_a_shared_run_downloads_the_model_too() {
 }
 
 #[test]
-fn ap40_no_damage_to_the_end_of_the_state_passes_for_a_restore() {
+fn no_damage_to_the_end_of_the_state_passes_for_a_restore() {
     let mut life = Life::new();
     for (day, from_end) in (1..).zip([5, 12, 20, 28, 4120]) {
         life.run_at(at(day, 8));
@@ -220,7 +220,7 @@ fn ap40_no_damage_to_the_end_of_the_state_passes_for_a_restore() {
 }
 
 #[test]
-fn ap16_an_older_model_makes_way_once_all_of_a_newer_one_that_then_fits_has_come() {
+fn an_older_model_makes_way_once_all_of_a_newer_one_that_then_fits_has_come() {
     let mut life = Life::new();
     fs::write(life.path("app.quota"), (7 << 20).to_string()).unwrap();
     for (version, megabytes, mishap, runs) in
@@ -238,7 +238,7 @@ fn ap16_an_older_model_makes_way_once_all_of_a_newer_one_that_then_fits_has_come
 }
 
 #[test]
-fn ap16b_the_daily_work_never_deletes_a_model_that_the_app_asks_for_by_its_version() {
+fn the_daily_work_never_deletes_a_model_that_the_app_asks_for_by_its_version() {
     let asks: [fn(&Tally) -> bool; 2] =
         [|it| it.update_model(Some(1)).is_ok(), |it| it.load_model(Some(1)).is_ok()];
     for ask in asks {
@@ -258,7 +258,7 @@ fn ap16b_the_daily_work_never_deletes_a_model_that_the_app_asks_for_by_its_versi
 }
 
 #[test]
-fn ap16c_an_attached_model_that_is_not_kept_is_downloaded_only_once() {
+fn an_attached_model_that_is_not_kept_is_downloaded_only_once() {
     // It fits at first, and then makes way for the second model. Or it never fits.
     for attached_bytes in [1 << 20, 5 << 20] {
         let (mut life, attached) = (Life::new(), vec![9; attached_bytes]);
@@ -282,7 +282,7 @@ fn ap16c_an_attached_model_that_is_not_kept_is_downloaded_only_once() {
 }
 
 #[test]
-fn ap52b_a_run_with_no_network_does_not_use_up_the_retries_of_the_days_first_check_in() {
+fn a_run_with_no_network_does_not_use_up_the_retries_of_the_days_first_check_in() {
     let (mut life, mut views) = (Life::new(), 0..);
     life.befall("/", Some(NoConnection));
     assert_eq!(code(life.run_at(at(1, 8))), "unreachable");
@@ -293,7 +293,7 @@ fn ap52b_a_run_with_no_network_does_not_use_up_the_retries_of_the_days_first_che
 }
 
 #[test]
-fn ap70_the_only_model_stays_if_a_new_one_does_not_fit_whatever_the_order_of_its_files() {
+fn the_only_model_stays_if_a_new_one_does_not_fit_whatever_the_order_of_its_files() {
     for sizes in [[3 << 20, 1 << 20], [1 << 20, 3 << 20]] {
         let mut life = Life::new();
         fs::write(life.path("app.quota"), (15 << 19).to_string()).unwrap();

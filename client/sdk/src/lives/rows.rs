@@ -75,17 +75,17 @@ fn every_action_counts_once(seed: u64, burst: usize) {
 }
 
 #[test]
-fn ap50_each_of_a_warnings_actions_counts_once_wherever_check_ins_fall() {
+fn each_of_a_warnings_actions_counts_once_wherever_check_ins_fall() {
     (0..6).for_each(|seed| every_action_counts_once(seed, 1));
 }
 
 #[test]
-fn ap51_bursts_of_equal_warnings_do_not_end_the_wait_for_actions() {
+fn bursts_of_equal_warnings_do_not_end_the_wait_for_actions() {
     (0..3).for_each(|seed| every_action_counts_once(seed, [1_000, 4_000, 9_000][seed as usize]));
 }
 
 #[test]
-fn ap57_an_upload_gives_the_old_schemas_size_until_every_job_has_had_the_old_apps_last_day() {
+fn an_upload_gives_the_old_schemas_size_until_every_job_has_had_the_old_apps_last_day() {
     let old_size = SCHEMA.parse::<phone::Schema>().unwrap().size();
     let is_old = Expr::column(SCHEMA_SIZE).between(None, Some(old_size));
     // The hours of the old app's runs on day 2, and of the new one's from day 2 on.

@@ -51,14 +51,14 @@ fn assert_covers_every_day(life: &Life) {
 }
 
 #[test]
-fn ph1_a_phone_that_is_run_at_uneven_hours_checks_in_on_every_day() {
+fn a_phone_that_is_run_at_uneven_hours_checks_in_on_every_day() {
     let nights = live((1..=40).flat_map(|day| [at(day, 1), at(day, 3)]));
     assert_eq!(nights.times_of("/v1/upload").len(), 40);
     assert_covers_every_day(&live((1..=40).map(|day| at(day, [3, 20][day as usize % 2]))));
 }
 
 #[test]
-fn ph32_a_phone_that_is_run_once_a_day_checks_in_on_every_day_at_any_hour() {
+fn a_phone_that_is_run_once_a_day_checks_in_on_every_day_at_any_hour() {
     for hour in 0..24 {
         let life = live((1..=32).map(|day| at(day, hour) + 1800));
         assert_eq!((life.matches().len(), life.times_of("/v1/upload").len()), (2, 32));
@@ -67,7 +67,7 @@ fn ph32_a_phone_that_is_run_once_a_day_checks_in_on_every_day_at_any_hour() {
 }
 
 #[test]
-fn s10_an_issuer_that_refuses_gets_three_shared_runs_at_most_and_none_if_there_are_spare_ones() {
+fn an_issuer_that_refuses_gets_three_shared_runs_at_most_and_none_if_there_are_spare_ones() {
     for (hours, shared) in [(&[2][..], 3), (&[2, 14], 0), (&[0, 4, 8, 12, 16, 20], 0)] {
         let mut life = Life::new();
         life.befall("/v1/tokens", Some(Mishap::LostResponse));
@@ -86,7 +86,7 @@ fn a_clock_that_was_a_year_ahead_for_one_run_costs_no_later_day() {
 }
 
 #[test]
-fn ph33_a_phone_whose_clock_is_a_day_fast_rests_after_its_upload() {
+fn a_phone_whose_clock_is_a_day_fast_rests_after_its_upload() {
     let mut life = Life::new();
     life.clock_error = DAY as i64;
     for hour in [9, 12] {
@@ -101,7 +101,7 @@ fn ph33_a_phone_whose_clock_is_a_day_fast_rests_after_its_upload() {
 }
 
 #[test]
-fn ph5_a_phone_that_is_run_only_every_few_days_keeps_its_token_and_covers_its_days() {
+fn a_phone_that_is_run_only_every_few_days_keeps_its_token_and_covers_its_days() {
     for gap in 2..=7 {
         assert_covers_every_day(&live((1..=17).map(|run| at(run * gap, 12))));
     }
@@ -120,7 +120,7 @@ fn any_pattern_of_runs_keeps_the_timetables_promises() {
 }
 
 #[test]
-fn ap52_any_runs_with_no_network_keep_the_timetables_promises() {
+fn any_runs_with_no_network_keep_the_timetables_promises() {
     for (seed, gap) in (0..12).zip([1, 2, 7].into_iter().cycle()) {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         live_with_outages((1..=35 / gap).flat_map(|run| {
@@ -132,7 +132,7 @@ fn ap52_any_runs_with_no_network_keep_the_timetables_promises() {
 }
 
 #[test]
-fn ap58_a_weekly_phone_skips_no_run_for_one_that_is_late_or_loses_its_receipt() {
+fn a_weekly_phone_skips_no_run_for_one_that_is_late_or_loses_its_receipt() {
     for (first, unlucky) in (1..=7).flat_map(|first| (0..4).map(move |run| (first, run))) {
         live((0..5).map(|run| at(first + 7 * run + u64::from(run > unlucky), 12)));
         let mut life = Life::new();
@@ -163,7 +163,7 @@ fn days_with_uploads(time_out: fn(&str) -> bool) -> usize {
 }
 
 #[test]
-fn ap52_a_phone_whose_first_run_of_each_day_times_out_uploads_in_its_second() {
+fn a_phone_whose_first_run_of_each_day_times_out_uploads_in_its_second() {
     assert_eq!(days_with_uploads(|_| true), 16);
 }
 
@@ -174,7 +174,7 @@ fn known_issue_ap52_a_phone_whose_every_shared_run_loses_both_its_posts_keeps_it
 }
 
 #[test]
-fn ap52_a_front_that_withholds_views_gets_no_more_uploads_beside_fetches() {
+fn a_front_that_withholds_views_gets_no_more_uploads_beside_fetches() {
     let mut life = Life::new();
     for day in 1..16 {
         life.befall("/", Some(Mishap::LostResponse));
@@ -186,7 +186,7 @@ fn ap52_a_front_that_withholds_views_gets_no_more_uploads_beside_fetches() {
 }
 
 #[test]
-fn ap53_a_ledger_whose_time_stood_still_over_midnight_costs_no_day() {
+fn a_ledger_whose_time_stood_still_over_midnight_costs_no_day() {
     for (hours, is_pending) in [1, 5, 7, 20].into_iter().flat_map(|hours| [(hours, true), (hours, false)]) {
         let (mut life, stopped) = (Life::new(), at(2, 0) - 1800);
         if is_pending {
@@ -243,7 +243,7 @@ fn a_check_in_that_keeps_failing_is_retried_soon_and_does_not_stop_the_fetch() {
 }
 
 #[test]
-fn jn19_a_day_on_which_the_app_is_open_is_covered_though_it_has_no_event_and_no_run() {
+fn a_day_on_which_the_app_is_open_is_covered_though_it_has_no_event_and_no_run() {
     let mut life = Life::new();
     for day in 1..=3 {
         life.go_to(at(day, 9));
@@ -254,7 +254,7 @@ fn jn19_a_day_on_which_the_app_is_open_is_covered_though_it_has_no_event_and_no_
 }
 
 #[test]
-fn jn19_the_days_since_the_phone_started_are_covered_though_the_app_was_not_launched() {
+fn the_days_since_the_phone_started_are_covered_though_the_app_was_not_launched() {
     // Before the opt-in, an hour into the second day, and on the day of the launch.
     for (started, covered) in [(START - 3 * DAY, 5), (at(2, 1), 4), (at(5, 1), 1)] {
         let mut life = Life::installed(RunLength::DEFAULT);
@@ -267,7 +267,7 @@ fn jn19_the_days_since_the_phone_started_are_covered_though_the_app_was_not_laun
 }
 
 #[test]
-fn ph4_runs_before_consent_do_not_put_off_the_first_fetch() {
+fn runs_before_consent_do_not_put_off_the_first_fetch() {
     let mut life = Life::installed(RunLength::DEFAULT);
     life.open().opt_out().unwrap();
     life.run_at(START);
@@ -277,7 +277,7 @@ fn ph4_runs_before_consent_do_not_put_off_the_first_fetch() {
 }
 
 #[test]
-fn ph2_the_apps_own_fetch_is_kept_apart_from_the_daily_upload_and_cannot_starve_it() {
+fn the_apps_own_fetch_is_kept_apart_from_the_daily_upload_and_cannot_starve_it() {
     for fetches_first in [true, false] {
         let mut life = Life::installed(RunLength::ONE_DAY);
         life.opt_in();
@@ -300,7 +300,7 @@ fn ph2_the_apps_own_fetch_is_kept_apart_from_the_daily_upload_and_cannot_starve_
 }
 
 #[test]
-fn ph7_a_check_in_that_comes_before_the_ledgers_midnight_is_made_again() {
+fn a_check_in_that_comes_before_the_ledgers_midnight_is_made_again() {
     let mut life = Life::new();
     life.clock_error = 1800;
     life.run_at(at(1, 12));
@@ -317,7 +317,7 @@ fn a_run_just_after_midnight_checks_in_if_the_last_check_in_still_bars_the_fetch
 }
 
 #[test]
-fn ph31_a_weekly_phone_skips_no_run_for_an_update_of_the_sdk_or_for_the_apps_own_fetch() {
+fn a_weekly_phone_skips_no_run_for_an_update_of_the_sdk_or_for_the_apps_own_fetch() {
     for (is_updated, fetches) in [(true, false), (false, true), (true, true)] {
         let mut life = Life::new();
         for day in [7, 14, 21] {
@@ -335,7 +335,7 @@ fn ph31_a_weekly_phone_skips_no_run_for_an_update_of_the_sdk_or_for_the_apps_own
 }
 
 #[test]
-fn ph33_a_phone_whose_clock_is_hours_fast_waits_for_the_ledgers_midnight_without_polling() {
+fn a_phone_whose_clock_is_hours_fast_waits_for_the_ledgers_midnight_without_polling() {
     for hours in [2, 5, 10] {
         let mut life = Life::new();
         life.clock_error = (hours * HOUR) as i64;

@@ -631,7 +631,7 @@ fn p7_every_task_begins_with_the_wait_that_allows_for_a_slow_disk() {
 }
 
 #[test]
-fn pv3_a_check_in_does_not_wait_for_a_row_that_is_being_checked() {
+fn a_check_in_does_not_wait_for_a_row_that_is_being_checked() {
     let handset = Handset::new();
     let tally = Arc::new(handset.open());
     let app = tally.clone();
@@ -644,7 +644,7 @@ fn pv3_a_check_in_does_not_wait_for_a_row_that_is_being_checked() {
 }
 
 #[test]
-fn k20f_a_task_that_is_begun_within_a_request_says_busy() {
+fn a_task_that_is_begun_within_a_request_says_busy() {
     check_in_with(|tally| {
         let issuer = Arc::new(Unreachable(Box::new(|| ())));
         assert_eq!([tally.check_in().code, tally.fetch_tokens(issuer).code], ["busy"; 2]);
@@ -656,7 +656,7 @@ fn k20f_a_task_that_is_begun_within_a_request_says_busy() {
 }
 
 #[test]
-fn jo2_a_row_can_be_flushed_while_a_server_is_slow() {
+fn a_row_can_be_flushed_while_a_server_is_slow() {
     let (handset, gate) = (Handset::new(), Arc::new(Mutex::new(())));
     let (in_request, held, requests) = (gate.clone(), gate.lock().unwrap(), Arc::new(AtomicUsize::new(0)));
     let counted = requests.clone();
@@ -677,7 +677,7 @@ fn jo2_a_row_can_be_flushed_while_a_server_is_slow() {
 }
 
 #[test]
-fn k20e_a_description_that_changes_nothing_is_not_written() {
+fn a_description_that_changes_nothing_is_not_written() {
     let handset = Handset::new();
     describe(&handset.open(), "PT");
     let tally = handset.open();
@@ -687,7 +687,7 @@ fn k20e_a_description_that_changes_nothing_is_not_written() {
 }
 
 #[test]
-fn ap30_turning_domains_off_is_not_lost_while_they_are_being_turned_on() {
+fn turning_domains_off_is_not_lost_while_they_are_being_turned_on() {
     let handset = Handset::new();
     let tally = handset.open();
     thread::scope(|threads| {

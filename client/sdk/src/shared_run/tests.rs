@@ -52,20 +52,20 @@ fn codes(work: DailyWork) -> [String; 2] {
 }
 
 #[test]
-fn s10_the_days_only_run_checks_in_whatever_the_issuer_says() {
+fn the_days_only_run_checks_in_whatever_the_issuer_says() {
     assert_eq!(codes(lone_run(1, |_| true)), ["saved", "stocked"]);
     assert_eq!(codes(lone_run(1, |path| !is_fetch(path))), ["saved", "unissued"]);
     assert_eq!(codes(lone_run(1, is_fetch)), ["unreachable", "stocked"]);
 }
 
 #[test]
-fn s10_an_upload_never_goes_out_in_two_shared_runs() {
+fn an_upload_never_goes_out_in_two_shared_runs() {
     let runs = lone_runs(1, |path| !is_fetch(path) && path != "/v1/upload");
     assert_eq!(runs.map(codes), [["unanswered", "unissued"], ["unanswered", ""]]);
 }
 
 #[test]
-fn s10_runs_are_shared_again_once_the_upload_has_its_receipt() {
+fn runs_are_shared_again_once_the_upload_has_its_receipt() {
     let uploads = Mutex::new(0..);
     let runs = lone_runs(1, move |path| {
         !is_fetch(path) && (path != "/v1/upload" || uploads.lock().unwrap().next() > Some(0))

@@ -195,7 +195,7 @@ fn a_retired_chip_gets_no_secret_of_today_and_nothing_of_today_passes_under_one_
 
 /// Whoever has the keyring, the checkpoint and an old log sees what the machine still holds.
 #[test]
-fn jn24_a_jobs_counts_are_erased_after_its_last_release_though_a_longer_one_needs_the_checkpoint() {
+fn a_jobs_counts_are_erased_after_its_last_release_though_a_longer_one_needs_the_checkpoint() {
     for cohorts in [DENSE, SPARSE] {
         let lasting = |days: u32| Job {
             slots: Slots::starting(slot(0), 24 * days),

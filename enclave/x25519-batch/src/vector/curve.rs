@@ -10,18 +10,22 @@ macro_rules! define_multiply {
         /// The curve's (A - 2) / 4.
         const A24: u32 = 121_665;
 
-        /// Appends the product of each of `pairs` to `results`. It is never inlined, so that its caller can wipe
-        /// its stack.
+        /// Appends the product of each of `pairs` to `results`, and then the public key of each of `scalars`. It is
+        /// never inlined, so that its caller can wipe its stack.
         ///
         /// An inversion costs a fifth of a ladder, so the batch shares one (Montgomery's trick): each `x / z` is
         /// `x` times the `z`s before it, over the product of the `z`s up to and including its own.
         #[inline(never)]
         #[target_feature(enable = $features)]
-        fn multiply(pairs: &[crate::Pair], results: &mut Vec<Option<crate::Shared>>) {
-            let mut fractions = zeroize::Zeroizing::new(Vec::with_capacity(pairs.len().div_ceil(LANES)));
+        fn multiply(pairs: &[crate::Pair], scalars: &[[u8; 32]], results: &mut Vec<Option<crate::Shared>>) {
+            let (pairs, scalars) = (pairs.chunks(LANES), scalars.chunks(LANES));
+            let counts = pairs.clone().map(<[_]>::len).chain(scalars.clone().map(<[_]>::len));
+            let mut fractions = zeroize::Zeroizing::new(Vec::with_capacity(pairs.len() + scalars.len()));
             let mut product = Factor::small(1);
-            for pairs in pairs.chunks(LANES) {
-                let [x, z] = without_infinity(&ladder(pairs));
+            // No clamped scalar is a multiple of the base point's order.
+            for [x, z] in
+                pairs.map(|it| without_infinity(&ladder(it))).chain(scalars.map(|it| from_table(it)))
+            {
                 fractions.push([x.times(&product).carry(), z]);
                 product = product.times(&z).carry();
             }
@@ -32,8 +36,8 @@ macro_rules! define_multiply {
                 inverse = inverse.times(z).carry();
             }
 
-            for ([x, _], pairs) in fractions.iter().zip(pairs.chunks(LANES)) {
-                for bytes in &x.encode()[..pairs.len()] {
+            for ([x, _], count) in fractions.iter().zip(counts) {
+                for bytes in &x.encode()[..count] {
                     // Only a peer of low order gives zero, whatever the scalar, so this branch reveals nothing.
                     results.push((super::curve::zero_bit(bytes) == 0).then(|| (*bytes).into()));
                 }

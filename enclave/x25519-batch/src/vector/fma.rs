@@ -15,10 +15,10 @@ mod tests;
 
 use std::{
     arch::x86_64::{
-        __m256d, _mm256_add_pd as add, _mm256_blendv_pd as blend, _mm256_castsi256_pd,
-        _mm256_fmadd_pd as multiply_add, _mm256_fmsub_pd as multiply_subtract, _mm256_mul_pd as scale,
-        _mm256_set1_epi64x, _mm256_set1_pd as splat, _mm256_setr_epi64x, _mm256_sllv_epi64,
-        _mm256_sub_pd as subtract,
+        __m256d, _mm256_add_pd as add, _mm256_blendv_pd as blend, _mm256_castpd_ps, _mm256_castps_pd,
+        _mm256_castsi256_pd, _mm256_fmadd_pd as multiply_add, _mm256_fmsub_pd as multiply_subtract,
+        _mm256_mul_pd as scale, _mm256_permutevar8x32_ps, _mm256_set1_epi64x, _mm256_set1_pd as splat,
+        _mm256_setr_epi64x, _mm256_sllv_epi64, _mm256_sub_pd as subtract,
     },
     array::from_fn,
     hint::black_box,
@@ -27,7 +27,7 @@ use std::{
 
 use zeroize::Zeroize;
 
-use super::{Vectors, curve};
+use super::{Vectors, base, curve};
 
 pub(super) const VECTORS: Vectors = Vectors {
     name: "AVX2",
@@ -35,10 +35,10 @@ pub(super) const VECTORS: Vectors = Vectors {
     multiply,
     lanes: LANES,
     fewest_peers: 3,
-    makes_public_keys: false,
 };
 
 curve::define_multiply!("avx2,fma");
+base::define_from_table!("avx2,fma");
 
 const LANES: usize = 4;
 
@@ -107,6 +107,21 @@ impl Factor {
                 [a | b << START[1] | c << START[2], d | e << (START[4] - 128) | f << (START[5] - 128)];
             from_fn(|at| halves[at / 16].to_le_bytes()[at % 16])
         })
+    }
+
+    /// For each lane, the one of the eight `numbers` that it `wants`. They are all read, and chosen among in registers.
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn look_up(numbers: &[Self; 2], wants: &[u64; LANES]) -> Self {
+        // A limb is moved as two halves.
+        let [a, b, c, d] = wants.map(|lane| (lane << 1 | lane << 33 | 1 << 32).cast_signed());
+        let halves = black_box(_mm256_setr_epi64x(a, b, c, d));
+        let moved = |from: &Self| {
+            Self(
+                each_limb!(i => _mm256_castps_pd(_mm256_permutevar8x32_ps(_mm256_castpd_ps(from.0[i]), halves))),
+            )
+        };
+        Choice::from_bit(wants, 2).pick(&moved(&numbers[0]), &moved(&numbers[1]))
     }
 
     /// Inlined, this is quicker on an idle core and slower on one that is shared with a second thread.

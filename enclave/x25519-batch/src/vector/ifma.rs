@@ -13,8 +13,9 @@ mod tests;
 use std::{
     arch::x86_64::{
         __m512i, _mm512_add_epi64 as add, _mm512_and_si512 as and, _mm512_madd52hi_epu64 as add_high,
-        _mm512_madd52lo_epu64 as add_low, _mm512_set1_epi64 as splat, _mm512_sllv_epi64, _mm512_srai_epi64,
-        _mm512_srli_epi64 as shift_right, _mm512_sub_epi64 as subtract, _mm512_xor_si512 as xor,
+        _mm512_madd52lo_epu64 as add_low, _mm512_permutexvar_epi64, _mm512_set1_epi64 as splat,
+        _mm512_sllv_epi64, _mm512_srai_epi64, _mm512_srli_epi64 as shift_right, _mm512_sub_epi64 as subtract,
+        _mm512_xor_si512 as xor,
     },
     hint::black_box,
     mem::transmute,
@@ -22,7 +23,7 @@ use std::{
 
 use zeroize::Zeroize;
 
-use super::{Vectors, curve};
+use super::{Vectors, base, curve};
 
 pub(super) const VECTORS: Vectors = Vectors {
     name: "AVX-512 IFMA",
@@ -30,10 +31,10 @@ pub(super) const VECTORS: Vectors = Vectors {
     multiply,
     lanes: LANES,
     fewest_peers: 2,
-    makes_public_keys: true,
 };
 
 curve::define_multiply!("avx512ifma");
+base::define_from_table!("avx512ifma");
 
 const LANES: usize = 8;
 
@@ -92,6 +93,17 @@ impl Factor {
             bytes.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
         }
         numbers
+    }
+
+    /// For each lane, the one of the eight `numbers` that it `wants`. They are all read, and chosen among in registers.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn look_up([numbers]: &[Self; 1], wants: &[u64; LANES]) -> Self {
+        let (wants, mut limbs) = (black_box(from_words([*wants; 5])[0]), numbers.0);
+        for limb in &mut limbs {
+            *limb = _mm512_permutexvar_epi64(wants, *limb);
+        }
+        Self(limbs)
     }
 
     #[inline]

@@ -163,7 +163,7 @@ fn a_release_that_is_merely_stuck_is_not_excused_by_a_loss() {
 }
 
 #[test]
-fn k23b_only_the_loss_of_the_group_that_drew_a_release_lets_it_stay_pending() {
+fn only_the_loss_of_the_group_that_drew_a_release_lets_it_stay_pending() {
     let beside = |group, build: &'static str| {
         move |run: &mut Run| {
             run.fault(990, "wipe-disk", true);
@@ -250,7 +250,7 @@ fn noise_is_drawn_twice_only_by_a_group_that_lost_its_first_draw() {
 }
 
 #[test]
-fn kd38_a_loss_excuses_one_later_draw_of_a_release_that_its_group_had_a_part_in() {
+fn a_loss_excuses_one_later_draw_of_a_release_that_its_group_had_a_part_in() {
     let draw_again = |group, lost_ms, times: u64| {
         move |run: &mut Run| {
             run.fault(lost_ms, "wipe-disk", true);

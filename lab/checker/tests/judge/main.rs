@@ -121,6 +121,11 @@ fn a_shard_may_call_both_uses_of_a_token_saved_but_counts_exactly_one() {
     caught(&["bad-tokens-refused"], counting(&[STUFFED, SECOND], |_| {}));
     caught(&["acknowledged-counted"], counting(&[], |_| {}));
 
+    let added_later: fn(&mut Run) = |run| find!(run, Key, |_it| true).group = Some(1);
+    allowed(counting(&[SECOND], added_later));
+    caught(&["bad-tokens-refused"], counting(&[STUFFED, SECOND], added_later));
+    caught(&["acknowledged-counted"], counting(&[], added_later));
+
     let an_hour_later: fn(&mut Run) = |run| find!(run, Sealed, |it| it.serial == SECOND).slot += 1;
     let refused: fn(&mut Run) = |run| find!(run, Attempt, |it| it.serial == SECOND).answer = Answer::Refused;
     for change in [an_hour_later, refused] {

@@ -20,7 +20,7 @@ pub struct File {
     pub overtime_s: f64,
     // It gives a run the same evidence on a slow machine as on a fast one. It is off by default because a clock that
     // waits spares the servers every backlog. Turn it on where a test needs uploads and releases to judge. See
-    // journal/bug-ci2-the-clock-outran-the-servers.md.
+    // journal/bugs/ci2-the-clock-outran-the-servers.md.
     #[serde(default)]
     pub paced_s: f64,
     // It makes each kill a power cut, and so shows a missing sync, which a plain kill hides. It found two. It is off by

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 
 use console::{Style, style};
-use front::api::{Estimate, LabelledRow, ReleaseReport};
 use phone::Value;
 use query::Interval;
+use results::{Estimate, LabelledRow, ReleaseReport};
 
 use super::{
     app::{SMALL_REGION, Truth, VERSIONS},

@@ -16,10 +16,10 @@ use std::{env, thread::available_parallelism};
 use anyhow::{Context, Result, ensure};
 use console::style;
 use deployment::{Binaries, Shape};
-use front::api::ReleaseReport;
 use indicatif::ProgressBar;
 use protocol::{Day, GroupId, Hash, Slot, Slots};
 use query::Fleet;
+use results::ReleaseReport;
 use tempfile::TempDir;
 use transport::Bytes;
 
@@ -51,7 +51,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(100..=1_000_000))]
     phones: Option<u32>,
     /// How many days the story lasts
-    #[arg(long, default_value_t = 4, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=27))]
+    #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=27))]
     days: u32,
     /// Whether phones go through a relay
     #[arg(long, default_value = "on")]
@@ -266,7 +266,8 @@ fn suggest_commands(stage: &Stage) -> Result<()> {
     ] {
         say!("   {tally} {command}");
     }
-    say!("   {tally} audit   {}", style("# finds the operator's attempt").dim());
+    let clock = stage.plan.display();
+    say!("   {tally} audit --test-clock {clock}   {}", style("# finds the operator's attempt").dim());
     Ok(())
 }
 

@@ -38,7 +38,8 @@ pub struct Stage {
     pub clock: Clock,
     pub first_day: Day,
     pub jobs: Vec<Job>,
-    plan: PathBuf,
+    /// The file that the clock follows.
+    pub plan: PathBuf,
     _loopback: Loopback,
 }
 

@@ -3,13 +3,13 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use anyhow::{Context, Result};
-use front::api::{LabelledRow, Limit, ReleaseReport, label_rows};
 use protocol::{CohortKey, Hash, Row};
 use query::{
     Caveat, Interval, Released, Total,
     days::{self, ByDay},
 };
 use question::{Formula, Notes, Term, Value};
+use results::{LabelledRow, Limit, ReleaseReport, label_rows};
 use serde::Serialize;
 
 use super::{
@@ -70,6 +70,9 @@ pub enum Source {
         account: Account,
         #[serde(skip)]
         scale: f64,
+        /// The uploads in the release, whether or not any of their rows counted.
+        #[serde(skip)]
+        check_ins: u64,
     },
 }
 
@@ -148,11 +151,11 @@ impl Report {
 
         let check_ins = match source {
             Source::Simulated { fleet, .. } => fleet * u64::from(uploads.release.len()) / 24,
-            Source::File { .. } => (uploads.sent[0] * scale) as u64,
+            Source::File { check_ins, .. } => (check_ins as f64 * scale) as u64,
         };
-        let coverage = front::api::Coverage { check_ins, ..Default::default() };
+        let coverage = results::Coverage { check_ins, ..Default::default() };
         let context =
-            front::api::Context { can_answer: Some(query::coverage::ALL), coverage, ..Default::default() };
+            results::Context { can_answer: Some(query::coverage::ALL), coverage, ..Default::default() };
         // A front names the cohorts, works out the intervals and applies the job's clauses.
         let label = |shown: &[Row]| {
             label_rows(&trial.job, &trial.domains, &outcome.release, shown, Hash::default(), context.clone())
@@ -216,7 +219,7 @@ impl Report {
         }
         report.notes = words::notes(&report);
         report.notes.extend(Limit::of(&trial.job).iter().map(Limit::explanation));
-        report.notes.extend(labelled.per_phone.then(|| front::api::PER_PHONE.into()));
+        report.notes.extend(labelled.per_phone.then(|| results::PER_PHONE.into()));
         if trial.job.is_opaque() {
             report.spell_out_domains();
         }

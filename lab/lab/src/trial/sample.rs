@@ -37,6 +37,7 @@ struct Placed<'a> {
 struct Part {
     uploads: Uploads,
     phones: u64,
+    check_ins: u64,
     rows_in_release: u64,
     rows_superseded: u64,
 }
@@ -72,8 +73,9 @@ pub fn upload(
         slots: account.time_column.is_some().then_some(job.release),
         ..account
     };
+    let check_ins = sum(|it| it.check_ins);
     let uploads = parts.into_iter().map(|part| part.uploads).fold(job.no_uploads(), Uploads::merge);
-    Ok((uploads, Source::File { account, scale }))
+    Ok((uploads, Source::File { account, scale, check_ins }))
 }
 
 impl<'a> Placed<'a> {
@@ -105,7 +107,13 @@ impl<'a> Placed<'a> {
     }
 
     fn upload(&self, events: &[Event], columns: &Columns<'_>, bar: &ProgressBar) -> Part {
-        let mut part = Part { uploads: self.no_uploads(), phones: 0, rows_in_release: 0, rows_superseded: 0 };
+        let mut part = Part {
+            uploads: self.no_uploads(),
+            phones: 0,
+            check_ins: 0,
+            rows_in_release: 0,
+            rows_superseded: 0,
+        };
         let mut rows = Vec::new();
         for phone in events.chunk_by(|a, b| a.phone == b.phone) {
             part.phones += 1;
@@ -138,6 +146,7 @@ impl<'a> Placed<'a> {
                     false => part.uploads.add(self.trial, &mut meter, self.in_job(now), &rows),
                 }
                 if self.release.contains(now) {
+                    part.check_ins += 1;
                     part.rows_in_release += rows.len() as u64;
                     part.rows_superseded += superseded as u64;
                 }

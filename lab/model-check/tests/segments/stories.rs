@@ -48,7 +48,7 @@ fn a_keeper_that_has_restarted_does_not_count_for_the_writer() {
 }
 
 #[test]
-fn rc8_keepers_that_restart_two_at_a_time_count_once_the_other_two_have_cleared_them() {
+fn keepers_that_restart_two_at_a_time_count_once_the_other_two_have_cleared_them() {
     let (mut stage, mut writer) = Stage::with_batches(0);
     for (index, seats) in [(1, [0, 1]), (2, [2, 3]), (3, [1, 2])] {
         stage.wipe(&seats.map(K));
@@ -61,7 +61,7 @@ fn rc8_keepers_that_restart_two_at_a_time_count_once_the_other_two_have_cleared_
 }
 
 #[test]
-fn rc8_a_fence_that_two_keepers_have_forgotten_is_shown_by_one_that_clears_them() {
+fn a_fence_that_two_keepers_have_forgotten_is_shown_by_one_that_clears_them() {
     let (mut stage, mut writer) = Stage::with_batches(1);
     assert_eq!(length(stage.seal(&KEEPERS[..3])), Some(1));
     stage.wipe(&[K(0), K(1)]);
@@ -74,7 +74,7 @@ fn rc8_a_fence_that_two_keepers_have_forgotten_is_shown_by_one_that_clears_them(
 }
 
 #[test]
-fn rc8_a_slow_sealer_cannot_use_the_promises_of_keepers_that_have_since_been_cleared() {
+fn a_slow_sealer_cannot_use_the_promises_of_keepers_that_have_since_been_cleared() {
     let (mut stage, mut writer) = Stage::with_batches(1);
     let mut sealer = stage.sealer();
     stage.run(&mut sealer, &[K(0), K(1)]);
@@ -89,7 +89,7 @@ fn rc8_a_slow_sealer_cannot_use_the_promises_of_keepers_that_have_since_been_cle
 }
 
 #[test]
-fn rc8_a_successor_extends_a_vote_that_only_the_keeper_which_cleared_two_others_remembers() {
+fn a_successor_extends_a_vote_that_only_the_keeper_which_cleared_two_others_remembers() {
     let (mut stage, committed) = Stage::with_a_committed_batch();
     stage.wipe(&[K(0), K(1)]);
     let mut successor = stage.writer(2);
@@ -100,7 +100,7 @@ fn rc8_a_successor_extends_a_vote_that_only_the_keeper_which_cleared_two_others_
 }
 
 #[test]
-fn nd70_keepers_that_restart_in_turn_unnoticed_count_for_the_writer_and_for_its_successor() {
+fn keepers_that_restart_in_turn_unnoticed_count_for_the_writer_and_for_its_successor() {
     let (mut stage, mut writer) = Stage::with_batches(0);
     for index in 1..8 {
         stage.wipe_in_turn((0..4).cycle().take(3 * index));
@@ -114,7 +114,7 @@ fn nd70_keepers_that_restart_in_turn_unnoticed_count_for_the_writer_and_for_its_
 }
 
 #[test]
-fn nd70_a_fence_outlives_keepers_that_restart_in_turn() {
+fn a_fence_outlives_keepers_that_restart_in_turn() {
     let (mut stage, mut writer) = Stage::with_batches(1);
     assert_eq!(length(stage.seal(&KEEPERS[..3])), Some(1));
     stage.wipe_in_turn(0..4);
@@ -124,7 +124,7 @@ fn nd70_a_fence_outlives_keepers_that_restart_in_turn() {
 }
 
 #[test]
-fn nd70_keepers_that_were_restored_together_count_for_nobody_and_nor_do_their_descendants() {
+fn keepers_that_were_restored_together_count_for_nobody_and_nor_do_their_descendants() {
     let (mut stage, mut writer) = Stage::with_batches(1);
     let backup = stage.opened.keepers[0].stored().clone();
     assert_eq!(length(stage.seal(&KEEPERS[..3])), Some(1));
@@ -137,7 +137,7 @@ fn nd70_keepers_that_were_restored_together_count_for_nobody_and_nor_do_their_de
 }
 
 #[test]
-fn nd70_a_slow_sealer_cannot_use_the_promises_of_keepers_that_have_since_restarted_in_turn() {
+fn a_slow_sealer_cannot_use_the_promises_of_keepers_that_have_since_restarted_in_turn() {
     let (mut stage, mut writer) = Stage::with_batches(1);
     let mut sealer = stage.sealer();
     stage.run(&mut sealer, &[K(0), K(1)]);

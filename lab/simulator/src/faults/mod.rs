@@ -309,7 +309,7 @@ impl<'a> Faults<'a> {
             kernel.resume(host.machine);
             let machine = &mut kernel.machines[host.machine];
             (machine.slowest_sync, machine.disk_health) = (self.usual_sync, DiskHealth::Good);
-            (machine.crash_countdown, machine.starved_for) = (None, None);
+            (machine.crash_countdown, machine.starved_for, machine.slow_reads) = (None, None, None);
         }
         Ok(())
     }

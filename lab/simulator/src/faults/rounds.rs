@@ -95,6 +95,8 @@ pub enum Round {
     LossBeforeALull,
     /// No enclave can count one slot until a later one is counted. Every release must be whole
     UncountableSlot,
+    /// Every store takes seconds to read a batch. Receipts and releases must go on
+    SlowReads,
 }
 
 impl Round {
@@ -220,6 +222,7 @@ impl Faults<'_> {
             Round::LedgerDown => self.serve_without_the_ledger(&nodes, random)?,
             Round::FatalPowerCut => self.lose_a_node_in_a_power_cut(&nodes, random)?,
             Round::UncountableSlot => self.system.keep_a_slot_uncountable(),
+            Round::SlowReads => self.read_slowly()?,
             Round::Twin => self.run_a_twin(nodes[0], random)?,
             Round::LostLog if self.let_keepers_forget() => self.lose_the_log_for_a_while(random)?,
             Round::ForgetfulKeepers if self.let_keepers_forget() => {

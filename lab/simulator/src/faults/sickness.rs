@@ -23,6 +23,9 @@ const STEADY_S: u32 = 5;
 /// A node is refilled with some hundreds of syncs, which take about as long as this many of the slowest.
 const SLOW_SYNCS_IN_A_REFILL: u32 = 100;
 
+/// A counter waits 3 s for a store, until it has failed for a while.
+const SLOW_READ: Duration = Duration::from_secs(4);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Sickness {
     Dead,
@@ -73,7 +76,7 @@ impl Faults<'_> {
     }
 
     /// A replica returns with an empty disk, and is refilled slowly. It must catch up although writes go on, and the
-    /// group must serve meanwhile.
+    /// group must serve meanwhile, even if another replica restarts.
     pub(super) fn restore_slowly(&mut self, replicas: &[usize], random: &mut Random) -> Result<()> {
         let victim = self.spare_disk(replicas[0], random);
         // A restore that is repeated for ever ends with the load.
@@ -90,8 +93,30 @@ impl Faults<'_> {
         self.start_server(victim)?;
         let deadline = kernel().now + limit(restore);
         self.demand_service("a replica began to restore slowly")?;
+        let is_restoring = !self.system.is_ready(&self.hosts[victim].server);
+        if is_restoring && restore > STEADY_S * Duration::from_secs(2) {
+            let others = Vec::from_iter(replicas.iter().copied().filter(|replica| *replica != victim));
+            self.restart(&others[..1], pick(random, &[Stop::Kill, Stop::PowerCut]))?;
+            self.demand_service("a replica restarted beside one that is restoring")?;
+        }
         while let Some(complaint) = self.system.complaint() {
             ensure!(kernel().now < deadline, "restores of {restore:?} never end: {complaint}");
+            sleep(super::ASK_EVERY);
+        }
+        Ok(())
+    }
+
+    /// Every store takes longer over an excerpt than a counter waits at first. So only a counter that waits longer gets one.
+    pub(super) fn read_slowly(&mut self) -> Result<()> {
+        let Some((end, due_in)) = self.system.next_release() else { return Ok(()) };
+        eprintln!("FAULT every store takes {SLOW_READ:?} to open a file of batches");
+        for host in &self.hosts {
+            kernel().machines[host.machine].slow_reads = Some(SLOW_READ);
+        }
+        self.demand_receipts("the stores began to read slowly")?;
+        let deadline = kernel().now + due_in + 2 * GOES_ON_WITHIN;
+        while !self.system.has_released(end) {
+            ensure!(kernel().now < deadline, "no release comes while stores read slowly");
             sleep(super::ASK_EVERY);
         }
         Ok(())

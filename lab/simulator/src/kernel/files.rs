@@ -65,6 +65,10 @@ pub(super) fn crash_point() {
 }
 
 pub(super) fn open(from: i32, path: &str, flags: i32, mode: u32) -> Outcome {
+    if flags & libc::O_ACCMODE == libc::O_RDONLY {
+        let delay = kernel().delay_of_reading(from, path);
+        delay.into_iter().for_each(threads::sleep);
+    }
     kernel().open(from, path, flags, mode)
 }
 
@@ -163,6 +167,14 @@ impl Kernel {
             Object::File(file) => Ok(file),
             _ => Err(libc::EINVAL),
         }
+    }
+
+    fn delay_of_reading(&mut self, from: i32, path: &str) -> Option<Duration> {
+        let delay =
+            self.machines[self.current_machine()].slow_reads.filter(|_| path.contains("/batches/"))?;
+        // A folder is opened only to be synced.
+        let inode = self.place(from, path).ok()?.inode?;
+        self.inodes.file(inode).is_ok().then_some(delay)
     }
 
     fn open(&mut self, from: i32, path: &str, flags: i32, mode: u32) -> Outcome {

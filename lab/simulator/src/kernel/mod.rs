@@ -102,6 +102,8 @@ pub struct Machine {
     pub slowest_sync: Duration,
     /// If set, its threads often wait for a core, for up to this long.
     pub starved_for: Option<Duration>,
+    /// If set, it takes this long to open a file of batches for reading.
+    pub slow_reads: Option<Duration>,
     /// Whether its disk works.
     pub disk_health: DiskHealth,
     /// If set, the machine stops in this way just before it makes that many more changes to its disk.

@@ -521,7 +521,7 @@ async fn bursts_that_are_answered_at_once_count_towards_the_bound_on_memory() {
 
 /// The phones have waited longest, and are most of the connections.
 #[tokio::test]
-async fn jo10_a_flood_from_one_address_sheds_no_connection_from_another() {
+async fn a_flood_from_one_address_sheds_no_connection_from_another() {
     let (server, mut phones) = (Server::within(Limits { connections: 64, ..CRAMPED }).await, Vec::new());
     for host in 2..42 {
         let socket = tokio::net::TcpSocket::new_v4().unwrap();

@@ -14,7 +14,6 @@ use std::{
 
 use anyhow::{Context, Result};
 use audit::{Auditor, Error, Fault, Finding, FormerEndorser, Memory, Report, Source};
-use front::api;
 use indicatif::ProgressBar;
 use phone::Evidence;
 use platform::Clock;
@@ -56,6 +55,9 @@ pub struct Args {
     /// TLS authorities to accept besides the system's [default: any ca.pem beside the policy]
     #[arg(long, global = true, value_name = "FILE")]
     ca: Option<PathBuf>,
+    /// Judge the checkpoint's age by a test deployment's clock, such as the demo's, in place of the real one
+    #[arg(long, value_name = "FILE")]
+    test_clock: Option<PathBuf>,
     /// Keep watching until Ctrl-C, or until the log itself fails a check
     #[arg(long)]
     follow: bool,
@@ -128,18 +130,20 @@ async fn carry_out(args: &Args, printer: &Printer) -> Result<Verdict> {
 }
 
 async fn audit_once(args: &Args, printer: &Printer) -> Result<Verdict> {
-    let report = args.auditor(printer.spinner())?.audit(Clock::system().now()).await?;
+    let clock = Clock::new(args.test_clock.as_deref())?;
+    let report = args.auditor(printer.spinner())?.audit(clock.now()).await?;
     printer.report(&report);
     Ok(Verdict::of(&report))
 }
 
 /// Ends with the last verdict. An outage is waited out, but leaves none until it is over.
 async fn follow(args: &Args, printer: &Printer) -> Result<Verdict> {
+    let clock = Clock::new(args.test_clock.as_deref())?;
     let (told_to_stop, mut auditor) = (platform::shutdown_signal(), args.auditor(printer.spinner())?);
     let (mut last, mut verdict, mut cut_off) = (None::<Report>, Verdict::Unknown, false);
     let watch = async {
         loop {
-            match auditor.audit(Clock::system().now()).await {
+            match auditor.audit(clock.now()).await {
                 Ok(report) => {
                     printer.news(last.as_ref(), &report, cut_off);
                     (verdict, last, cut_off) = (Verdict::of(&report), Some(report), false);
@@ -186,13 +190,13 @@ async fn check_release(args: &Args, file: &Path, coverage: &[PathBuf], printer: 
             domain => domain.clone(),
         });
     }
-    let schema = deployment::Deployment::schema_beside(&args.policy())?.map(api::Schemas::from);
+    let schema = deployment::Deployment::schema_beside(&args.policy())?.map(results::Schemas::from);
     let mut measured = Vec::new();
     for file in coverage {
         let (_, other) = auditor.check_release(&read(file)?).await?;
         measured.extend((!other.rests_on_any(&distrusted)).then(|| other.release().clone()));
     }
-    let logged = api::Logged::of(auditor.catalog(), &job, release.slots, schema.as_ref());
+    let logged = results::Logged::of(auditor.catalog(), &job, release.slots, schema.as_ref());
     let lacking = logged
         .wanted()
         .into_iter()
@@ -209,7 +213,7 @@ async fn check_release(args: &Args, file: &Path, coverage: &[PathBuf], printer: 
         .chain(lacking.map(ask))
         .map(|it| crate::output::one_line(&it) + "\n")
         .collect();
-    let report = api::label(&job, &domains, release, checked.hash(), logged.with(&measured, &job));
+    let report = results::label(&job, &domains, release, checked.hash(), logged.with(&measured, &job));
     let Some(report) = report.map(|report| report.raised_by(checked.raised_by())) else {
         return Ok(printer.conclude(
             Verdict::Failed,
@@ -225,7 +229,7 @@ async fn check_release(args: &Args, file: &Path, coverage: &[PathBuf], printer: 
         release::as_table(&report),
         build.short(),
     );
-    let release = api::Presented::of(&job, report);
+    let release = results::Presented::of(&job, report);
     Ok(printer.conclude(Verdict::Passed, &text, json!({ "release": release, "build": build })))
 }
 

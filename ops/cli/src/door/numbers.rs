@@ -11,12 +11,13 @@ use axum::{
     routing::{get, post},
 };
 use deployment::Deployment;
-use front::api::{
-    Client, Error, ExportQuery, Format, JobReport, NewRollout, PeriodSum, Presented, PresentedSummary, Query,
-    RolloutReport, SumQuery, UnknownShare, VerifiedLog, VerifyingClient, page_start, summed_by,
-};
+use front::api::{Client, Error, JobReport, NewRollout, Query, UnknownShare, VerifiedLog, VerifyingClient};
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
 use query::{HeldBack, Schema};
+use results::{
+    ExportQuery, Format, PeriodSum, Presented, PresentedSummary, RolloutReport, SumQuery, page_start,
+    summed_by,
+};
 use transport::{BearerToken, Bytes, Problem, StatusCode};
 
 use super::TIMEOUT;
@@ -63,7 +64,7 @@ async fn schema(State(reader): State<Arc<Reader>>) -> Result<Json<Schema>, Probl
     reader.client.schema_or(reader.schema.as_ref()).await.map(Json).map_err(as_problem)
 }
 
-async fn alerts(State(reader): State<Arc<Reader>>) -> Result<Json<Vec<front::api::Watched>>, Problem> {
+async fn alerts(State(reader): State<Arc<Reader>>) -> Result<Json<Vec<results::Watched>>, Problem> {
     async { reader.verifying().await?.alerts().await }.await.map(Json).map_err(as_problem)
 }
 
@@ -120,7 +121,7 @@ async fn release(
         Ok((verifying.release(&job, slots).await?.report, job.job))
     };
     let (report, job) = verify.await.map_err(as_problem)?;
-    summed_by(&query.unwrap_or_default(), &job, report).map(Json)
+    Ok(Json(summed_by(&query.unwrap_or_default(), &job, report)?))
 }
 
 async fn sum(
@@ -131,7 +132,7 @@ async fn sum(
     let query = SumQuery::parse(&query.unwrap_or_default())?;
     let verify = async { reader.verifying().await?.reports(&series, query.selection).await };
     let (reports, not_out) = verify.await.map_err(as_problem)?;
-    query.of(reports.iter().map(|(job, report)| (job, report)), &not_out).map(Json)
+    Ok(Json(query.of(reports.iter().map(|(job, report)| (job, report)), &not_out)?))
 }
 
 async fn sums(
@@ -143,7 +144,7 @@ async fn sums(
     let query = SumQuery::parse(&query.unwrap_or_default())?;
     let verify = async { reader.verifying().await?.reports(&series, query.selection).await };
     let (reports, not_out) = verify.await.map_err(as_problem)?;
-    query.per(period, reports.iter().map(|(job, report)| (job, report)), &not_out).map(Json)
+    Ok(Json(query.per(period, reports.iter().map(|(job, report)| (job, report)), &not_out)?))
 }
 
 async fn held_back(
@@ -208,7 +209,10 @@ fn parse<T: serde::de::DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
 impl Reader {
     /// The pages show no verdict but one that is worked out here.
     async fn judged(&self, name: &str, served: Result<RolloutReport, Error>) -> AboutRollout {
-        let verify = async { served?.verified(name, &self.verifying().await?).await };
+        let verify = async {
+            let served = served?;
+            self.verifying().await?.rollout(name, served).await
+        };
         verify.await.map(Json).map_err(as_problem)
     }
 

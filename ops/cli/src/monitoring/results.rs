@@ -5,9 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use front::api::{Charted, Client, JobState};
+use front::api::{Client, JobState};
 use protocol::{CheckedJob, Trust};
 use question::Notes;
+use results::Charted;
 use serde_json::{Value, json};
 
 use crate::output::length;

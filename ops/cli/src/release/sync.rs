@@ -7,11 +7,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use front::api::{
-    self, Export, Format, ReleaseStanding, ReleaseSummary, Role, Selection, VerifiedJob, VerifyingClient,
-};
+use front::api::{self, Role, VerifiedJob, VerifyingClient};
 use protocol::{Day, Hash, Slot};
 use query::days::ByDay;
+use results::{Export, Format, ReleaseStanding, ReleaseSummary, Selection};
 
 use crate::{
     output::{date, length, one_line, say},

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use front::api::{self, Client, ReleaseStanding, ReleaseSummary};
+use front::api::{self, Client};
 use indicatif::{ProgressBar, ProgressFinish};
 use protocol::GRACE_SECONDS;
+use results::{ReleaseStanding, ReleaseSummary};
 use tokio::time::sleep;
 
 use super::choose;

@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{
-    Coverage, Difference, Estimate, LabelledRow, Lack, Limit, Rate, ReleaseReport, full_name, percent,
-};
 use protocol::Job;
 use query::Interval;
 use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question, Term, Value};
+use results::{
+    Coverage, Difference, Estimate, LabelledRow, Lack, Limit, Rate, ReleaseReport, full_name, percent,
+};
 
 use crate::output::{self, at_least, table};
 
@@ -170,7 +170,7 @@ fn footer(report: &ReleaseReport) -> String {
             .chain(has(true).then(|| {
                 "The range of arithmetic holds every result that its operands' intervals allow.".into()
             }))
-            .chain(report.per_phone.then(|| front::api::PER_PHONE.into()))
+            .chain(report.per_phone.then(|| results::PER_PHONE.into()))
             .chain(report.measures.iter().filter_map(hourly))
             .chain([coverage(report)])
             .chain(withheld(report));
@@ -370,7 +370,7 @@ mod tests {
         let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) platform, COUNT(*) AS n FROM warnings GROUP BY 1";
         let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
         let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
-        let context = front::api::Context { can_answer: Some(query::coverage::ALL), ..Default::default() };
+        let context = results::Context { can_answer: Some(query::coverage::ALL), ..Default::default() };
         let compared = |cut| {
             let row = |cohort: u64, cut| Row {
                 cohort: cohort.into(),
@@ -378,8 +378,7 @@ mod tests {
             };
             let (slots, rows) = (Slots::starting(Slot(0), 24), vec![row(0, 0), row(1, cut)]);
             let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-            let report =
-                front::api::label(&job, &domains, &release, Hash::default(), context.clone()).unwrap();
+            let report = results::label(&job, &domains, &release, Hash::default(), context.clone()).unwrap();
             "platform=android,ios".parse::<super::Comparison>().unwrap().table(&report).unwrap()
         };
         let (whole, cut) = (compared(0), compared(2000));
@@ -396,9 +395,9 @@ mod tests {
         let release =
             Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 24), rows };
         let mut report =
-            front::api::label(&job, &domains, &release, Hash::default(), Default::default()).unwrap();
+            results::label(&job, &domains, &release, Hash::default(), Default::default()).unwrap();
         for (row, [value, low, high]) in report.rows.iter_mut().zip([[220, 123, 317], [582, 400, 1911]]) {
-            row.estimates[1] = front::api::Estimate { value, low, high, at_least: false };
+            row.estimates[1] = results::Estimate { value, low, high, at_least: false };
         }
         let table = super::as_table(&report);
         assert!(table.contains(" 220 ± 97 ") && table.contains(" 582 (400 to 1911) "), "{table}");
@@ -417,7 +416,7 @@ mod tests {
         let release =
             Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 24), rows };
         let mut report =
-            front::api::label(&job, &domains, &release, Hash::default(), Default::default()).unwrap();
+            results::label(&job, &domains, &release, Hash::default(), Default::default()).unwrap();
         (report.answered, report.coverage.check_ins) = (Some(query::Interval::exactly(0.5)), 2000);
         report.rows[0].phone_days = Some(query::Interval { value: 700.0, low: 650.0, high: 750.0 });
         report.rows[0].partial = true;

@@ -364,7 +364,7 @@ fn refusal(answer: &Result<NodeStatus>) -> Option<&Problem> {
 }
 
 fn see(alert: &str, what: String) -> String {
-    format!("{what}; see {alert} in docs/operations.md")
+    format!("{what}; see {alert} in docs/runbook.md")
 }
 
 /// `None` if there are no items.

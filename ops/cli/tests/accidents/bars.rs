@@ -57,7 +57,7 @@ async fn receipts_resume_by_themselves_after_a_power_cut_from_which_a_whole_site
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn r4b_a_node_that_was_left_out_returns_beside_a_hung_disk_and_all_goes_on() {
+async fn a_node_that_was_left_out_returns_beside_a_hung_disk_and_all_goes_on() {
     let stage = Stage::on_volatile_disks().await;
     let [hung, _, absent] = stage.aggregators().await;
     absent.kill();
@@ -72,7 +72,7 @@ async fn r4b_a_node_that_was_left_out_returns_beside_a_hung_disk_and_all_goes_on
 
 /// Only the public log grows, by each enclave's nonce.
 #[tokio::test(flavor = "multi_thread")]
-async fn r12c_nodes_that_crash_in_a_loop_keep_no_trace_of_it_once_the_hour_is_counted() {
+async fn nodes_that_crash_in_a_loop_keep_no_trace_of_it_once_the_hour_is_counted() {
     let stage = Stage::start().await;
     let nodes = stage.all(Role::Aggregator);
     stage.save_some().await;

@@ -101,7 +101,7 @@ async fn f15_machines_that_a_restore_has_replaced_hand_over_what_the_backup_lack
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn r8l_a_disk_of_a_copy_that_has_run_takes_the_place_of_any_one_and_loses_nothing() {
+async fn a_disk_of_a_copy_that_has_run_takes_the_place_of_any_one_and_loses_nothing() {
     let stage = Stage::start().await;
     stage.save_some().await;
     let twins = Twins::of(&stage);
@@ -119,7 +119,7 @@ async fn r8l_a_disk_of_a_copy_that_has_run_takes_the_place_of_any_one_and_loses_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn r8k_a_disk_of_an_idle_copy_from_one_backup_loses_nothing_beside_a_disk_that_is_behind() {
+async fn a_disk_of_an_idle_copy_from_one_backup_loses_nothing_beside_a_disk_that_is_behind() {
     let stage = Stage::start().await;
     stage.save_some().await;
     let (twins, originals) = (Twins::of(&stage), stage.all(Role::Aggregator));

@@ -70,14 +70,14 @@ async fn f10_the_witnesses_give_back_the_log_when_the_ledger_and_the_keepers_los
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn kd2_a_restore_of_a_group_with_all_its_keepers_leaves_only_the_open_hours_unverified() {
+async fn a_restore_of_a_group_with_all_its_keepers_leaves_only_the_open_hours_unverified() {
     let stage = restored_together().await;
     stage.assert_whole(2).await;
     assert_eq!([stage.is_unverified(1).await, stage.is_unverified(2).await], [true, false]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn op86_the_status_fails_while_the_nodes_can_spare_no_other_keeper() {
+async fn the_status_fails_while_the_nodes_can_spare_no_other_keeper() {
     let stage = Stage::with_keepers().await;
     let keepers = stage.all(Role::Keeper);
     stage.block(&stage.all(Role::Aggregator), [keepers[0].node().address(Service::Main)]);
@@ -119,7 +119,7 @@ async fn f11_a_keeper_that_cannot_write_its_registers_is_not_ready_until_it_can(
 
 /// Two of the three stores never stop, so between them they have every saved batch.
 #[tokio::test(flavor = "multi_thread")]
-async fn nd90_keepers_that_restart_together_with_one_node_leave_nothing_unverified() {
+async fn keepers_that_restart_together_with_one_node_leave_nothing_unverified() {
     let stage = Stage::with_keepers().await;
     stage.save_some().await;
     cut_power([stage.all(Role::Keeper), stage.all(Role::Aggregator)[..1].to_vec()].concat());

@@ -127,7 +127,7 @@ async fn f8_machines_that_die_in_a_power_cut_are_declared_lost_and_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn v8_a_group_goes_on_by_itself_after_a_power_cut_from_which_its_leader_never_returns() {
+async fn a_group_goes_on_by_itself_after_a_power_cut_from_which_its_leader_never_returns() {
     let stage = Stage::start().await;
     stage.save_some().await;
     stage.recover().await;
@@ -151,7 +151,7 @@ async fn v8_a_group_goes_on_by_itself_after_a_power_cut_from_which_its_leader_ne
 
 /// It sees just the same if one aggregator and the witnesses were restored, and the absent disk is the only good one.
 #[tokio::test(flavor = "multi_thread")]
-async fn v8_receipts_go_on_without_a_machine_though_the_keepers_lost_power_too_and_releases_wait_for_it() {
+async fn receipts_go_on_without_a_machine_though_the_keepers_lost_power_too_and_releases_wait_for_it() {
     let stage = Stage::start().await;
     stage.save_some().await;
     let [gone, others @ ..] = stage.aggregators().await;
@@ -175,7 +175,7 @@ async fn v8_receipts_go_on_without_a_machine_though_the_keepers_lost_power_too_a
 
 /// Only A and C have the last uploads. A's disk goes back, and C is late.
 #[tokio::test(flavor = "multi_thread")]
-async fn v8_a_release_waits_if_the_absent_machine_has_the_only_copy_of_an_upload() {
+async fn a_release_waits_if_the_absent_machine_has_the_only_copy_of_an_upload() {
     let stage = Stage::start().await;
     back_up(&stage, Role::Aggregator, "earlier").await;
     let [a, b, c] = stage.aggregators().await;
@@ -436,7 +436,7 @@ async fn a_machine_that_was_declared_lost_and_returns_on_its_old_disk_excuses_no
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn m2_nor_does_it_if_no_machine_remembers_that_it_was_declared_lost() {
+async fn nor_does_it_if_no_machine_remembers_that_it_was_declared_lost() {
     bring_back_a_lost_machine(|stage| stage.block(&stage.all(Role::Aggregator), [])).await;
 }
 

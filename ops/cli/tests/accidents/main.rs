@@ -14,9 +14,7 @@ mod planted;
 mod power;
 mod releases;
 mod rollbacks;
-#[path = "../settling/mod.rs"]
-mod settling;
 mod slots;
-mod stage;
 mod starts;
-mod tap;
+
+use harness::{stage, tap};

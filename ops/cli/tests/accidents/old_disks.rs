@@ -67,7 +67,7 @@ async fn f13_a_restore_of_two_disks_to_before_a_wipe_loses_nothing_that_the_thir
 
 /// No disk is left that ever held those uploads.
 #[tokio::test(flavor = "multi_thread")]
-async fn k22c_a_restore_to_before_a_wipe_is_unverified_if_the_third_disk_was_away() {
+async fn a_restore_to_before_a_wipe_is_unverified_if_the_third_disk_was_away() {
     assert!(restored_to_before_a_wipe(0).await.is_unverified(2).await, "it is short in silence");
 }
 

@@ -40,7 +40,7 @@ async fn f6_a_node_that_dies_around_any_step_leaves_one_entry_and_one_set_of_num
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn k23_a_release_whose_numbers_a_restore_took_from_every_disk_ends_as_lost() {
+async fn a_release_whose_numbers_a_restore_took_from_every_disk_ends_as_lost() {
     let (stage, holders) = (Stage::start().await, [Role::Aggregator, Role::Ledger, Role::Front]);
     stage.save_some().await;
     back_up(&stage, Role::Aggregator, "hour 1").await;
@@ -70,7 +70,7 @@ async fn k23_a_release_whose_numbers_a_restore_took_from_every_disk_ends_as_lost
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn op81_a_release_is_not_given_up_while_a_front_cannot_read_its_disk() {
+async fn a_release_is_not_given_up_while_a_front_cannot_read_its_disk() {
     let stage = Stage::start().await;
     stage.save_some().await;
     back_up(&stage, Role::Aggregator, "hour 1").await;
@@ -127,7 +127,7 @@ async fn a_release_is_not_given_up_while_the_only_replica_that_has_its_numbers_i
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rs51_no_entry_gives_up_a_release_whose_numbers_are_there() {
+async fn no_entry_gives_up_a_release_whose_numbers_are_there() {
     let stage = Stage::start().await;
     stage.save_some().await;
     stage.go_to(3).await;

@@ -413,7 +413,7 @@ async fn f13_a_running_group_refills_two_empty_registers_only_when_it_has_heard_
 
 /// The group then sees just what it would after a power cut, which must lose nothing.
 #[tokio::test(flavor = "multi_thread")]
-async fn k22c_a_release_is_unverified_if_every_witness_that_knew_of_it_has_forgotten() {
+async fn a_release_is_unverified_if_every_witness_that_knew_of_it_has_forgotten() {
     let stage = Stage::start().await;
     // First, since any record of a later segment or batch would give the rollback away.
     stage.tap.set(Link::Cut);
@@ -429,7 +429,7 @@ async fn k22c_a_release_is_unverified_if_every_witness_that_knew_of_it_has_forgo
 
 /// The group then sees just what it would after a power cut with one witness down.
 #[tokio::test(flavor = "multi_thread")]
-async fn k22c_a_release_is_unverified_if_two_witnesses_go_back_and_the_third_is_silent() {
+async fn a_release_is_unverified_if_two_witnesses_go_back_and_the_third_is_silent() {
     let stage = Stage::start().await;
     let witnesses = stage.all(Role::Witness);
     stage.save_some().await;
@@ -457,7 +457,7 @@ async fn k22c_a_release_is_unverified_if_two_witnesses_go_back_and_the_third_is_
 
 /// Two witnesses keep running, and know that no receipt is missing.
 #[tokio::test(flavor = "multi_thread")]
-async fn k22c_a_power_cut_that_spares_two_witnesses_leaves_nothing_unverified() {
+async fn a_power_cut_that_spares_two_witnesses_leaves_nothing_unverified() {
     let stage = Stage::start().await;
     let witnesses = stage.all(Role::Witness);
     witnesses[0].restart().unwrap();

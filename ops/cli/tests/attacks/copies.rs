@@ -1,6 +1,6 @@
 //! Accidents with copies of the nodes' disks. A release is whole or reported lost, and never short.
 
-use front::api::ReleaseStanding;
+use results::ReleaseStanding;
 
 use crate::{
     clones::{Later, split},

@@ -171,10 +171,20 @@ fn with_two_triples() -> Operator {
 #[test]
 fn the_operator_cannot_thin_the_crowd_that_reads_an_offer() {
     let operator = with_relay(1).start();
-    let (retry, began) = (operator.uploads([1]).remove(0), Instant::now());
-    find("the relay", || at_relay(&operator, &view()));
+    assert_no_reader_is_turned_away(&operator, "/v1/upload", operator.uploads([1]).remove(0));
+}
+
+#[test]
+fn nor_can_he_if_the_uploads_that_wait_are_encapsulated() {
+    let operator = with_relay(1).start();
+    assert_no_reader_is_turned_away(&operator, ohttp_codec::PATH, encapsulated_upload(&operator));
+}
+
+fn assert_no_reader_is_turned_away(operator: &Operator, path: &str, retry: Bytes) {
+    let began = Instant::now();
+    find("the relay", || at_relay(operator, &view()));
     operator.group().kill();
-    let [_, refused] = views_refused_amid(&operator, "/v1/upload", retry);
+    let [_, refused] = views_refused_amid(operator, path, retry);
     assert!(
         refused == 0 || began.elapsed().as_secs() >= 60,
         "phones were turned away during the offer's minute"
@@ -191,9 +201,13 @@ fn a_relay_sheds_load_once_the_offer_has_had_its_minute() {
 #[test]
 fn a_relay_sheds_load_if_encapsulated_uploads_wait_for_every_group() {
     let operator = with_relay(1).start();
+    assert_sheds_load(&operator, ohttp_codec::PATH, encapsulated_upload(&operator));
+}
+
+fn encapsulated_upload(operator: &Operator) -> Bytes {
     let key = ohttp_codec::KeyConfig::of(operator.offer().gateway.unwrap());
-    let retry = ohttp_codec::Request { path: "/v1/upload".into(), body: operator.uploads([1]).pop() };
-    assert_sheds_load(&operator, ohttp_codec::PATH, key.encapsulate(&retry).unwrap().0.into());
+    let upload = ohttp_codec::Request { path: "/v1/upload".into(), body: operator.uploads([1]).pop() };
+    key.encapsulate(&upload).unwrap().0.into()
 }
 
 fn assert_sheds_load(operator: &Operator, path: &str, retry: Bytes) {

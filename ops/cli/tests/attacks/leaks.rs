@@ -35,6 +35,9 @@ const TIMED_METRICS: &[&str] = &[
     "tally_keys_made_today",
     "tally_serving",
     "tally_log_entries",
+    "tally_node_commit_seconds_bucket",
+    "tally_node_commit_seconds_count",
+    "tally_node_commit_seconds_sum",
     "tally_ready",
     "tally_repairs_total",
     "tally_saved_batches_total",
@@ -142,6 +145,9 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     }
     operator.end_first_hour();
     let draft = find("the draft", || groups.iter().find_map(|group| group.gateway.drafts().pop()));
+    // While it is held, one node after another takes over and stores a draft of its own. The files are at rest only after the last.
+    let nodes = groups.iter().map(|group| group.replicas.len()).sum::<usize>();
+    until("every node's draft", || groups.iter().map(|group| group.gateway.draws()).sum::<usize>() >= nodes);
     let log = operator.log();
     groups.iter().for_each(|group| group.follow(&log));
     statuses.extend(groups.iter().map(status));
@@ -155,6 +161,7 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     let disks = BTreeMap::from_iter(groups.iter().flat_map(Group::back_up).flatten());
     let file_sizes =
         sorted(disks.iter().filter_map(|(path, bytes)| Some((files::label(path)?, bytes.len()))));
+    assert_eq!(file_sizes.iter().filter(|(label, _)| *label == Label::Draft).count(), nodes);
     groups.iter().for_each(Group::launch);
     groups.iter().for_each(Group::start);
     groups.iter().for_each(shows_the_count);
@@ -216,7 +223,7 @@ fn garbled(operator: &Operator, honest: &[u8]) -> Bytes {
 pub fn metrics(group: &Group) -> BTreeSet<String> {
     let without_timing = |line: &str| {
         let (series, _value) = line.rsplit_once(' ').unwrap();
-        if TIMED_METRICS.contains(&series) { series } else { line }.to_owned()
+        if TIMED_METRICS.contains(&series.split('{').next().unwrap()) { series } else { line }.to_owned()
     };
     // That gauge comes with the ledger's first answer about the chip.
     let is_whole = |page: &String| page.contains("tally_chip_endorsed_for_seconds");

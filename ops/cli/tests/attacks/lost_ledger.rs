@@ -3,9 +3,10 @@
 use std::fs;
 
 use deployment::{Process, Role, Shape};
-use front::api::{self, ReleaseStanding};
+use front::api::{self};
 use ledger_client::Visibility;
 use protocol::{Entry, Hash, ReleaseEntry};
+use results::ReleaseStanding;
 
 use crate::toolkit::{jobs::*, *};
 

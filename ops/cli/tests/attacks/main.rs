@@ -11,19 +11,16 @@ mod clones;
 mod copies;
 mod disks;
 mod fronts;
+mod keys;
 mod leaks;
 mod ledger;
 mod lost_ledger;
-#[path = "../private_folder/mod.rs"]
-mod private_folder;
 mod randomness;
 mod rebuilds;
 mod relayed;
 mod releases;
 mod routing;
 mod secrets;
-#[path = "../settling/mod.rs"]
-mod settling;
 mod shipped_build;
 mod side_channels;
 mod stored_cells;
@@ -33,3 +30,5 @@ mod tokens;
 mod toolkit;
 mod unseen;
 mod uploads;
+
+use harness::{private_folder, settling};

@@ -3,12 +3,13 @@
 use std::{net::TcpListener, thread};
 
 use deployment::Shape;
-use front::api::{self, ReleaseStanding};
+use front::api::{self};
 use privacy::Fraction;
 use protocol::{
     Close, Closing, Entry, Hash, Job, Offer, OfferedKey, ReleaseEntry, ReleaseKind, Verdict,
     service::{KeyRequest, Outcome},
 };
+use results::ReleaseStanding;
 
 use crate::toolkit::{jobs::*, *};
 

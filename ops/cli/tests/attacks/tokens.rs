@@ -388,7 +388,7 @@ fn a30_a_group_that_loses_its_disks_takes_a_token_once_more_and_reports_the_loss
     operator.group().gateway.lost_close();
     operator.group().save(&[(2, 2), (2, 2), (3, 666)].map(|(hour, site)| after.seal(0, hour, site, &token)));
     operator.advance_to(5);
-    assert_eq!(operator.release(&job(), job().slots).err(), Some(front::api::ReleaseStanding::Lost));
+    assert_eq!(operator.release(&job(), job().slots).err(), Some(results::ReleaseStanding::Lost));
     assert_eq!(uploads(&operator.release(&later, later.slots).unwrap()), once_each([2]));
 }
 

@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use deployment::{Binaries, Cluster, Options, Role, Shape, Topology, init};
+use deployment::{Cluster, Options, Role, Shape, Topology};
 use front::api::{self, Client};
 use futures_util::future::join_all;
 use phone::{Config, Limits, MemoryStorage, Phone};
@@ -14,7 +14,7 @@ use transport::Method;
 
 use crate::{
     running::{fetch, log, open, persist, to_front, wait_until_offered},
-    site::{PATIENCE, Site, TALLY, eventually},
+    site::{PATIENCE, Site, eventually},
 };
 
 /// 2030-01-01, at midnight.
@@ -35,9 +35,9 @@ impl Stage {
         ClockPlan::starting_now(START.time() - 3600, 1.0).write(&clock).unwrap();
         let topology = Topology::local(Shape { fronts: 2, ..Shape::default() }, &site.loopback.address());
         let options = Options { clock_plan: Some(clock), ..options };
-        let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+        site.init(&topology, options);
         let api = clients_of_fronts(&site).remove(0);
-        let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
+        let cluster = site.start_cluster();
         open(&cluster).await;
         Self { cluster, site, api }
     }

@@ -50,7 +50,7 @@ fn after_an_outage_every_phone_of_a_retry_storm_is_saved_and_counted_once() {
     assert_eq!([&report["refused"], &report["unanswered"]], [0, 0], "{report}");
 }
 
-/// See journal/bug-kd4-overload-passed-for-a-stall.md. The bar needs 2,500 receipts a second from the one core, beside its refusals.
+/// See journal/bugs/kd4-overload-passed-for-a-stall.md. The bar needs 2,500 receipts a second from the one core, beside its refusals.
 #[test]
 #[ignore = "a known issue, which takes minutes to show"]
 #[should_panic(expected = "the backlog stands")]

@@ -2,10 +2,11 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use deployment::{Binaries, Cluster, Deployment, Loopback, Process, Shape, Topology};
-use front::api::{ReleaseStanding, ReleaseSummary, Role};
+use deployment::{Binaries, Deployment, Loopback, Process, Shape, Topology};
+use front::api::Role;
 use platform::ClockPlan;
 use protocol::{Catalog, Day, Hash, Slot};
+use results::{ReleaseStanding, ReleaseSummary};
 use rustix::process::{Signal, kill_process};
 
 use crate::{
@@ -258,7 +259,7 @@ fn a_front_and_a_witness_move_to_new_addresses() {
 }
 
 #[test]
-fn op72_servers_with_nodes_move_although_the_whole_ledger_was_lost_with_them() {
+fn servers_with_nodes_move_although_the_whole_ledger_was_lost_with_them() {
     use deployment::Role;
 
     let (site, elsewhere) = (Site::with_a_clock_at_noon(), Loopback::reserve().unwrap());
@@ -270,7 +271,7 @@ fn op72_servers_with_nodes_move_although_the_whole_ledger_was_lost_with_them() {
     }
     fs::write(site.path("topology.toml"), toml::to_string(&topology).unwrap()).unwrap();
     site.ok("init --topology topology.toml --test-clock clock.json");
-    let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    let cluster = site.start_cluster();
     let Stage { cluster, site, runtime, phones } = Stage::of(site, cluster);
     let servers = Vec::from_iter(cluster.with_role(Role::Aggregator).map(|it| it.node().machine.clone()));
     cluster.present().filter(|it| servers.contains(&it.node().machine)).for_each(Process::kill);
@@ -307,7 +308,7 @@ fn op72_servers_with_nodes_move_although_the_whole_ledger_was_lost_with_them() {
 }
 
 #[test]
-fn rc72_a_retired_jobs_later_releases_are_not_collected_before_they_are_due() {
+fn a_retired_jobs_later_releases_are_not_collected_before_they_are_due() {
     let site = Site::empty();
     set_day(&site, 0);
     site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));

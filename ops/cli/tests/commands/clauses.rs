@@ -1,8 +1,8 @@
 //! Arithmetic, `HAVING`, `ORDER BY` and `LIMIT` give one result, however a release is read.
 
 use deployment::Options;
-use front::api::ReleaseReport;
 use phone::{Action, Columns, Config, Limits, MemoryStorage, Phone, Warning};
+use results::ReleaseReport;
 use transport::{Bytes, Method};
 
 use crate::{

@@ -3,7 +3,7 @@
 use std::{cell::Cell, collections::BTreeMap, fs, path::PathBuf, slice, thread, time::Duration};
 
 use anyhow::ensure;
-use deployment::{Binaries, Cluster, Process, Role, Service};
+use deployment::{Cluster, Process, Role, Service};
 use front::api::{self, JobState};
 use platform::{ClockPlan, real_ms};
 use protocol::{Entry, LogPosition, Model};
@@ -12,7 +12,7 @@ use transport::{Bytes, Client, Method};
 
 use crate::{
     running::{grow, open, persist},
-    site::{PATIENCE, Site, TALLY, eventually},
+    site::{PATIENCE, Site, eventually},
 };
 
 const MONTH: i64 = 30 * 86_400;
@@ -32,7 +32,7 @@ impl Clocks {
         let shared = site.path("clock.json");
         ClockPlan::default().write(&shared).unwrap();
         site.ok(&format!("init --address {} --test-clock {}", site.loopback.address(), shared.display()));
-        let cluster = Cluster::new(site.deployment(), Binaries::beside(TALLY)).unwrap();
+        let cluster = site.cluster();
         let clocks = Self { cluster, site, skipped: Cell::new(0), models: Cell::new(0) };
         for process in clocks.timekeepers() {
             let node = process.node();

@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use anyhow::ensure;
-use deployment::{Binaries, Cluster, Role, Service, read_toml};
+use deployment::{Cluster, Role, Service, read_toml};
 use front::api;
 use phone::Question;
 use platform::ClockPlan;
@@ -17,7 +17,7 @@ use crate::{
     newcomers::Newcomers,
     prometheus::{Prometheus, promtool_test},
     running::{open, persist, to_front},
-    site::{PATIENCE, Site, TALLY, eventually, repository},
+    site::{PATIENCE, Site, eventually, repository},
 };
 
 /// 2030-01-01, at midnight.
@@ -70,7 +70,7 @@ async fn a_company_brings_its_own_certificates_sign_in_and_prometheus() {
     company.issue(&site, &[NAME], &KeyPair::generate_for(&rcgen::PKCS_RSA_SHA256).unwrap());
     fs::write(site.path("root.pem"), &company.root_pem).unwrap();
     let examples = configure(&site);
-    let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    let cluster = site.start_cluster();
     open(&cluster).await;
     change_sign_in(&site, |fronts| _ = fronts.insert("oidc".into(), examples["fronts"]["oidc"].clone()));
     let phones = Newcomers::of(site.deployment());

@@ -3,9 +3,10 @@
 use std::{fs, path::Path, process::Command, sync::Arc};
 
 use deployment::Deployment;
-use front::api::{ReleaseStanding, Role};
+use front::api::Role;
 use platform::ClockPlan;
 use protocol::{Catalog, Close, Closing, Entry, Slots};
+use results::ReleaseStanding;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use transport::{Client, Method};

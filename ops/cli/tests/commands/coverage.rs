@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, fs, ops::Range};
 
 use deployment::Options;
-use front::api::{Denominator, LabelledRow, ReleaseReport};
 use futures_util::{StreamExt, stream};
 use phone::{
     Action, Columns, Config, Event, Limits, MemoryStorage, Outcome, Phone, Schema, Step, Value, Warning,
 };
 use protocol::{Day, Job, Slot, Slots};
+use results::{Denominator, LabelledRow, ReleaseReport};
 
 use crate::{
     admission::{START, Stage},

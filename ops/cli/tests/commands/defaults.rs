@@ -3,11 +3,12 @@
 use std::{fs, process::Command};
 
 use deployment::Options;
-use front::api::{Estimate, Lack, ReleaseReport, Role};
+use front::api::Role;
 use futures_util::future::join_all;
 use phone::{Action, Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
 use protocol::{Job, Slot, Slots};
 use query::Caveat;
+use results::{Estimate, Lack, ReleaseReport};
 use transport::{Bytes, Method};
 
 use crate::{
@@ -169,7 +170,7 @@ async fn without_noise_in_cut(stage: &Stage, report: &ReleaseReport) -> ReleaseR
     let protocol::AttestedRelease { mut release, .. } = protocol::decode(&raw).unwrap();
     release.rows.iter_mut().for_each(|row| *row.values.last_mut().unwrap() = 0);
     let domains = [job.dimensions[0].domain.clone()];
-    front::api::label(&job, &domains, &release, report.numbers, Default::default()).unwrap()
+    results::label(&job, &domains, &release, report.numbers, Default::default()).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use front::api::ReleaseReport;
+use results::ReleaseReport;
 use rustix::process::Signal;
 
 use crate::{
@@ -93,6 +93,10 @@ fn the_demos_phones_keep_their_events_until_the_day_has_ended() {
     demo.wait_for("tally audit");
     let story = demo.output();
     let folder = story.split_once("export TALLY_DIR=").unwrap().1.lines().next().unwrap();
+    // The demo's days are in the past, which the audit that it suggests does not hold against it.
+    let options = story.split_once("tally audit").unwrap().1.split_once('#').unwrap().0.trim();
+    let audit = site.run(&format!("audit {options} --dir {folder}")).unwrap_err();
+    assert!(audit.contains("unendorsed") && !audit.contains("stale"), "{audit}");
     let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 2, noise = 'typical')
         event_date, COUNT(*, contribution_bounds_per_group => (0, 12)) AS links FROM links_scanned GROUP BY ALL";
     fs::write(site.path("links.sql"), sql).unwrap();

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use deployment::{Binaries, Cluster, Options, Phase, Shape, Survey, Topology, init};
+use deployment::{Binaries, Options, Phase, Shape, Survey, Topology};
 use fleet::https::Dialer;
 use phone::{Config, Limits, MemoryStorage, Phone};
 use platform::ClockPlan;
@@ -82,9 +82,9 @@ async fn phones_accept_an_offer_only_while_two_other_parties_vouch_for_the_build
     let now = go_to_day(&site, 0);
     let options =
         Options { no_noise_jobs: true, clock_plan: Some(site.path("clock.json")), ..Options::default() };
-    let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+    let deployment = site.init(&topology, options);
     assert!(deployment.trial_endorsers().unwrap().is_empty());
-    let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
+    let cluster = site.start_cluster();
 
     // The parties have only the public files.
     fs::create_dir_all(site.path("theirs/public")).unwrap();
@@ -208,8 +208,8 @@ fn what_was_endorsed_for_one_deployment_is_not_signed_for_another() {
     let _clusters = [&staging, &production].map(|site| {
         let mut topology = Topology::local(Shape::default(), &site.loopback.address());
         topology.endorsers = Some(Endorsers { quorum: 2, keys: keys.clone().into() });
-        let deployment = init(&topology, site.path("tally-local"), Options::default()).unwrap();
-        Cluster::start(deployment, Binaries::beside(TALLY)).unwrap()
+        site.init(&topology, Options::default());
+        site.start_cluster()
     });
     let chip = chip_id(&staging.deployment().machine("aggregator-0-1").chip_evidence().unwrap().certificate);
     eventually(|| staging.run(&format!("endorse chip {chip} --home {home}")));
@@ -225,8 +225,8 @@ fn status_names_every_running_chip_whose_endorsements_are_running_out() {
     go_to_day(&site, 0);
     let options =
         Options { no_noise_jobs: true, clock_plan: Some(site.path("clock.json")), ..Options::default() };
-    let deployment = init(&topology, site.path("tally-local"), options).unwrap();
-    let _cluster = Cluster::start(deployment.clone(), Binaries::beside(TALLY)).unwrap();
+    let deployment = site.init(&topology, options);
+    let _cluster = site.start_cluster();
     let chips = ["aggregator-0-1", "aggregator-0-2", "aggregator-0-3"]
         .map(|name| Subject::Chip(chip_id(&deployment.machine(name).chip_evidence().unwrap().certificate)));
     let build = Subject::Build(Hash::of(&fs::read(Binaries::beside(TALLY).aggregator).unwrap()));

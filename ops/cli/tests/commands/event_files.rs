@@ -292,7 +292,7 @@ fn a_well_quoted_note_may_have_a_comma_in_each_of_two_lines() {
 }
 
 #[test]
-fn ph56b_a_line_of_a_note_is_no_row_if_it_would_have_words_for_a_number() {
+fn a_line_of_a_note_is_no_row_if_it_would_have_words_for_a_number() {
     let site = site_with("", "COUNTIF(score >= 5) AS high FROM warnings");
     for prose in [
         "score,note,phone\n9,\"Regards, Bob\nPay 1,200 now\",ann\n9,ok,bob\n",

@@ -70,6 +70,8 @@ fn assert_holds_everything(site: &Site, prefix: &str, binaries: &Path) {
     );
     assert!(read("share/bash-completion/completions/tally").contains("generate"));
     assert!(read("share/tally/examples/schema.toml").contains("[[column]]"));
+    assert!(read("share/doc/tally/docs/install.md").contains("## Quick start"));
+    run(Command::new(repository("tools/check-docs")).arg(installed.join("share/doc/tally")));
     // `tally` hands this command to the `tally-lab` beside it.
     assert!(run(Command::new(installed.join("bin/tally")).args(["demo", "--help"])).contains("--relay"));
 }

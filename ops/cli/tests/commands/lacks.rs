@@ -3,11 +3,11 @@
 use std::{collections::BTreeSet, fs};
 
 use deployment::{Options, Role};
-use front::api::{Denominator, Lack, ReleaseReport, ReleaseStanding};
 use futures_util::future::join_all;
 use phone::{Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
 use protocol::{Entry, Hash, Job, Slot, Slots};
 use query::Caveat;
+use results::{Denominator, Lack, ReleaseReport, ReleaseStanding};
 
 use crate::{
     admission::{START, Stage},
@@ -431,7 +431,7 @@ async fn wait_until_withdrawn(stage: &Stage, job: Hash) {
 async fn a_long_list_of_releases_comes_in_pages_that_have_each_release_once() {
     let stage = start().await;
     create(&stage, "n", "days = 100, releases = '1h, 2h, 1d'", "COUNT(*) AS n FROM check_ins").await;
-    let listed = async |query: &str| -> Vec<front::api::ReleaseSummary> {
+    let listed = async |query: &str| -> Vec<results::ReleaseSummary> {
         serde_json::from_str(&served(&stage, &format!("/api/jobs/n/releases{query}")).await).unwrap()
     };
     let whole = listed("").await;
@@ -446,7 +446,7 @@ async fn a_long_list_of_releases_comes_in_pages_that_have_each_release_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn ap81_a_retired_jobs_whole_day_missed_no_hour() {
+async fn a_retired_jobs_whole_day_missed_no_hour() {
     let stage = start().await;
     let job = create(&stage, "n", "days = 7", "event_date, COUNT(*) AS n FROM warnings GROUP BY 1").await;
     for day in [0, 1] {
@@ -467,7 +467,7 @@ async fn ap81_a_retired_jobs_whole_day_missed_no_hour() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn ap82_a_job_that_was_replaced_before_it_began_adds_no_column_to_an_export() {
+async fn a_job_that_was_replaced_before_it_began_adds_no_column_to_an_export() {
     let stage = start().await;
     let mistaken = create(&stage, "job", "days = 1", "COUNTIF(score >= 8) AS sure FROM warnings").await;
     persist(async || stage.api.retire_job(mistaken).await).await;

@@ -3,10 +3,11 @@
 use std::fs;
 
 use deployment::Options;
-use front::api::{JobState, ReleaseReport};
+use front::api::JobState;
 use futures_util::{StreamExt, stream};
 use phone::{Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
 use protocol::Slot;
+use results::ReleaseReport;
 
 use crate::{
     admission::{START, Stage},

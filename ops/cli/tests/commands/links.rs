@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use deployment::{Binaries, Cluster, Link, Options, Role, Service, Shape, Topology, init};
+use deployment::{Link, Options, Role, Service, Shape, Topology};
 use platform::ClockPlan;
 use protocol::Day;
 use tokio::{
@@ -19,7 +19,7 @@ use crate::{
     newcomers::Newcomers,
     prometheus::Prometheus,
     running::{open, persist},
-    site::{PATIENCE, Site, TALLY, eventually},
+    site::{PATIENCE, Site, eventually},
 };
 
 const FIRST_DAY: Day = Day(21_915);
@@ -108,9 +108,8 @@ async fn a_capture_of_every_link_shows_no_token_and_no_released_number() {
         dial: Some(&mut |link| tap(link, capture.clone())),
         ..Options::default()
     };
-    let deployment =
-        init(&Topology::local(shape, &site.loopback.address()), site.path("tally-local"), options);
-    let cluster = Cluster::start(deployment.unwrap(), Binaries::beside(TALLY)).unwrap();
+    site.init(&Topology::local(shape, &site.loopback.address()), options);
+    let cluster = site.start_cluster();
     open(&cluster).await;
     fs::write(site.path("models.sql"), JOB).unwrap();
     eventually(|| site.run("job create models.sql"));

@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use front::api::LabelledRow;
 use phone::{Columns, Config, Event, Limits, MemoryStorage, Phone, Schema, Warning};
 use protocol::Hash;
+use results::LabelledRow;
 
 use crate::{
     admission::{START, Stage},
@@ -127,7 +127,7 @@ async fn known_issue_an16_a_count_beside_a_test_of_a_domain_has_every_phone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an2_kd31_jn28_a_running_job_counts_a_value_that_the_schema_gained() {
+async fn a_running_job_counts_a_value_that_the_schema_gained() {
     let grown = Schema::EXAMPLE.replace(r#""android", "ios""#, r#""android", "ios", "web""#);
     let crowds = [PLAIN, Crowd { own: &grown, platform: "web", ..PLAIN }];
     assert_counts(
@@ -137,7 +137,7 @@ async fn an2_kd31_jn28_a_running_job_counts_a_value_that_the_schema_gained() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an25_an_old_app_counts_a_value_that_its_schema_lacks() {
+async fn an_old_app_counts_a_value_that_its_schema_lacks() {
     let grown = Schema::EXAMPLE.replace("from = 5\n", "from = 4\n");
     let crowds = [&grown, Schema::EXAMPLE].map(|own| Crowd { own, warnings: &[(1, 4)], ..PLAIN });
     assert_counts(total("days = 2", "COUNTIF(score < 7) FROM warnings", Some(&grown), &crowds).await, 6);

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use deployment::{Binaries, Cluster, Node, Options, Role, Service};
+use deployment::{Node, Options, Role, Service};
 use fleet::VolatileDisks;
 use platform::{ClockPlan, real_ms};
 use power_cut::Syncs;
@@ -59,7 +59,7 @@ pub async fn until_answers(node: &Node, path: &str, wanted: StatusCode) {
 fn the_alerts_pass_their_tests_and_each_has_a_procedure() {
     promtool_test(&repository("deploy/alerts.test.yml"));
     let (rules, tests, manual) =
-        (read("deploy/alerts.yml"), read("deploy/alerts.test.yml"), read("docs/operations.md"));
+        (read("deploy/alerts.yml"), read("deploy/alerts.test.yml"), read("docs/runbook.md"));
     let alerts: Vec<_> = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
     assert_eq!(alerts, manual.lines().filter_map(|line| line.strip_prefix("### ")).collect::<Vec<_>>());
     assert!(alerts.iter().all(|alert| tests.contains(&format!("- alertname: {alert}\n"))));
@@ -79,7 +79,7 @@ fn systemd_finds_nothing_wrong_with_the_unit() {
 async fn every_node_gives_what_the_alerts_read_to_a_token_that_can_do_no_more() {
     let site = Site::empty();
     site.ok(&format!("init --address {}", site.loopback.address()));
-    let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    let cluster = site.start_cluster();
     open(&cluster).await;
     let (nodes, manual) = (site.deployment().topology().unwrap().nodes(), read("docs/operations.md"));
     for node in &nodes {
@@ -199,8 +199,8 @@ async fn a_front_that_is_told_to_stop_first_answers_what_it_has_in_hand() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_front_whose_disk_hangs_goes_on_serving_and_revoking_and_the_status_names_it() {
     let site = Site::empty();
-    let made = deployment::init(&running::topology(&site), site.path("tally-local"), Options::default());
-    let cluster = Cluster::new(made.unwrap(), Binaries::beside(TALLY)).unwrap();
+    site.init(&running::topology(&site), Options::default());
+    let cluster = site.cluster();
     let front = cluster.process("front-1").unwrap();
     let disks = VolatileDisks::of([front]).unwrap();
     cluster.start_all().unwrap();

@@ -142,7 +142,7 @@ async fn an_export_covers_an_earlier_job_whose_releases_have_another_length() {
     let jobs_in = |csv: &str| [first, second].map(|id| csv.contains(&id.to_string()));
     let exported = site.ok("release export sites");
     assert_eq!(jobs_in(&exported), [true, true], "{exported}");
-    let (csv, all) = (front::api::Format::Csv, front::api::Selection::default());
+    let (csv, all) = (results::Format::Csv, results::Selection::default());
     let served = persist(async || stage.api.export("sites", all, csv).await).await;
     assert_eq!(jobs_in(&String::from_utf8_lossy(&served)), [true, true]);
     assert_eq!(jobs_in(&site.ok("release export sites --hours 6")), [false, true]);

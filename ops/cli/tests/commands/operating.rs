@@ -100,7 +100,7 @@ fn a_node_that_dies_is_started_again_and_votes_again() {
 }
 
 #[test]
-fn op80_a_role_that_cannot_start_stops_no_other_on_its_machine_and_returns_by_itself() {
+fn a_role_that_cannot_start_stops_no_other_on_its_machine_and_returns_by_itself() {
     let site = Site::empty();
     let mut topology: Topology = read_toml(&repository("examples/topology.toml")).unwrap();
     let hosts = Vec::from_iter(topology.machines.iter().map(|_| deployment::Loopback::reserve().unwrap()));

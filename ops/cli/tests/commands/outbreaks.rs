@@ -5,9 +5,9 @@ use std::{fs, sync::Mutex};
 use anyhow::ensure;
 use axum::{Router, routing::post};
 use deployment::{Options, Role, read_toml};
-use front::api::{Alert, ReleaseStanding, Watched};
 use phone::{Columns, Config, Event, Limits, MemoryStorage, Phone, Schema};
 use protocol::Job;
+use results::{Alert, ReleaseStanding, Watched};
 use transport::{Bytes, StatusCode};
 
 use crate::{
@@ -69,9 +69,8 @@ async fn five_days() -> Stage {
             for job in front.jobs().await? {
                 releases.extend(front.releases(job.id).await?);
             }
-            let is_out = |it: &front::api::ReleaseSummary| {
-                it.slots.end > end || it.standing == ReleaseStanding::Released
-            };
+            let is_out =
+                |it: &results::ReleaseSummary| it.slots.end > end || it.standing == ReleaseStanding::Released;
             ensure!(releases.iter().all(is_out), "a release is not out");
             Ok(())
         })

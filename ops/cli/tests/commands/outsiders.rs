@@ -7,7 +7,7 @@ use std::{
     process::{Child, Command},
 };
 
-use deployment::{Binaries, Cluster, Link, Options, Role, Service, init, read_toml};
+use deployment::{Link, Options, Role, Service, read_toml};
 use front::api;
 use platform::{Clock, ClockPlan};
 use privacy::Fraction;
@@ -16,7 +16,7 @@ use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Slot, Slots};
 use crate::{
     operating::check_tlog,
     running::{fetch, grow, open, persist, start, to_front, topology, wait_until_offered},
-    site::{PATIENCE, Site, TALLY, eventually, repository},
+    site::{PATIENCE, Site, eventually, repository},
 };
 
 /// On the site's own loopback address, above all of its nodes' ports.
@@ -117,7 +117,7 @@ async fn a_foreign_witness_cosigns_the_ledger() {
         if *to == third { muted_address.clone() } else { to.address(service) }
     };
     let options = Options { dial: Some(&mut dial), ..Options::default() };
-    let deployment = init(&topology(&site), site.path("tally-local"), options).unwrap();
+    let deployment = site.init(&topology(&site), options);
     let identity = deployment.identity(&third).unwrap();
     let (client, upstream) = (identity.client(), third.address(Service::Main));
     let carry = async move |request: axum::extract::Request| {
@@ -155,7 +155,7 @@ async fn a_foreign_witness_cosigns_the_ledger() {
         fs::write(path, toml::to_string(&config).unwrap()).unwrap();
     }
 
-    let cluster = Cluster::new(deployment, Binaries::beside(TALLY)).unwrap();
+    let cluster = site.cluster();
     let ours = cluster.processes().iter().filter(|process| process.node().name != fourth.name);
     ours.for_each(|process| process.start().unwrap());
     open(&cluster).await;

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, fs, path::Path};
 
-use front::api::{PeriodSum, ReleaseReport};
 use phone::{Limits, Schema};
+use results::{PeriodSum, ReleaseReport};
 
 use crate::{
     admission::{START, Stage},

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use deployment::{Binaries, Cluster, Role};
+use deployment::Role;
 use fleet::https::Dialer;
 use phone::{Config, Limits, MemoryStorage, Outcome, Phone, Step};
 use platform::{ClockPlan, Seed, real_ms};
@@ -10,7 +10,7 @@ use protocol::{Slot, Verdict};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
-use crate::site::{PATIENCE, Site, TALLY, eventually};
+use crate::site::{PATIENCE, Site, eventually};
 
 #[test]
 fn a_stranger_relays_from_public_facts_and_no_phone_is_stranded_by_a_new_key() {
@@ -21,7 +21,7 @@ fn a_stranger_relays_from_public_facts_and_no_phone_is_stranded_by_a_new_key() {
         |day: u64| ClockPlan::starting_now(midnight + day * 86_400, 61.0).write(site.path("clock.json"));
     set_clock(0).unwrap();
     site.ok(&format!("init --address {} --tokens off --test-clock clock.json", site.loopback.address()));
-    let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    let cluster = site.start_cluster();
     let restart = |role| {
         cluster.with_role(role).for_each(|process| process.restart().unwrap());
         runtime.block_on(cluster.wait_until_ready(PATIENCE)).unwrap();
@@ -130,7 +130,7 @@ fn the_status_names_a_front_that_lacks_the_gateway_key_on_offer() {
     let config =
         front::Config { gateway_seeds: vec![Seed::generate()], ..deployment::read_toml(&path).unwrap() };
     fs::write(path, toml::to_string(&config).unwrap()).unwrap();
-    let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    let cluster = site.start_cluster();
     runtime.block_on(cluster.wait_until_ready(PATIENCE)).unwrap();
     eventually(|| site.run("build publish --commit test"));
     eventually(|| {
@@ -155,7 +155,7 @@ fn probes_go_unanswered_while_the_gateway_cannot_open_uploads() {
     let config =
         front::Config { gateway_seeds: vec![Seed::generate()], ..deployment::read_toml(&path).unwrap() };
     fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
-    let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    let cluster = site.start_cluster();
     runtime.block_on(cluster.wait_until_ready(PATIENCE)).unwrap();
     eventually(|| site.run("build publish --commit test"));
     let has = |text: String, words: &str| text.contains(words).then_some(()).ok_or(text);

@@ -2,16 +2,17 @@
 
 use std::{fs, time::Duration};
 
-use deployment::{Binaries, Cluster, Options, Role, Shape, Topology, init};
-use front::api::{self, ReleaseReport};
+use deployment::{Options, Role, Shape, Topology};
+use front::api;
 use phone::Value;
 use phone::{Columns, Config, Limits, MemoryStorage, Outcome, Phone, Request, Step, Verdict, Warning};
 use platform::ClockPlan;
 use protocol::{Day, Domain, GroupId, Hash, MAX_UPLOAD_BYTES};
+use results::ReleaseReport;
 use tokio::time::{Instant, sleep};
 use transport::{Bytes, Client, Method, Problem};
 
-use crate::site::{PATIENCE, Site, TALLY, eventually, has_row};
+use crate::site::{PATIENCE, Site, eventually, has_row};
 
 /// 2030-01-01, at midnight.
 const DAY: Day = Day(21915);
@@ -119,8 +120,8 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     );
     let topology = Topology::local(Shape { groups: 2, ..Shape::default() }, &site.loopback.address());
     let options = Options { schema, clock_plan: Some(clock.clone()), ..Options::default() };
-    let deployment = init(&topology, site.path("tally-local"), options).unwrap();
-    let cluster = Cluster::start(deployment.clone(), Binaries::beside(TALLY)).unwrap();
+    let deployment = site.init(&topology, options);
+    let cluster = site.start_cluster();
     cluster.wait_until_ready(PATIENCE).await.unwrap();
     cluster.publish_build("abc123").await.unwrap();
     cluster.wait_for_offer(PATIENCE).await.unwrap();

@@ -4,12 +4,12 @@ use std::fs;
 
 use anyhow::Context;
 use deployment::Options;
-use front::api::Logged;
 use ledger_client::given_up;
 use phone::{Columns, Config, Limits, MemoryStorage, Phone, Schema, Warning};
 use protocol::{Catalog, Entry, Hash, Job, ReleaseEntry};
 use query::Caveat;
 use question::Notes;
+use results::Logged;
 
 use crate::{
     admission::{START, Stage},
@@ -71,7 +71,7 @@ fn whole(count: i64) -> (i64, [f64; 2], bool) {
 
 /// `earlier` is as an earlier compiler made it, with no schema in its notes.
 #[tokio::test(flavor = "multi_thread")]
-async fn an71_a_job_on_check_ins_lacks_the_apps_that_skip_it() {
+async fn a_job_on_check_ins_lacks_the_apps_that_skip_it() {
     let stage = start().await;
     let what = "COUNT(*) AS n, COUNTIF(language = 'pt') FROM check_ins";
     let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 3) {what}");
@@ -91,7 +91,7 @@ async fn an71_a_job_on_check_ins_lacks_the_apps_that_skip_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an72_a_release_of_six_hours_goes_by_the_phones_of_those_hours() {
+async fn a_release_of_six_hours_goes_by_the_phones_of_those_hours() {
     let stage = start().await;
     let job = create_measured(&stage, "six", "days = 3, releases = '6h'", LOW_SCORES).await;
     check_in(&stage, 13, job, &[App::Own, App::Own]).await;
@@ -109,7 +109,7 @@ async fn an72_a_release_of_six_hours_goes_by_the_phones_of_those_hours() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an80_no_release_is_whole_before_its_respondents_are_counted() {
+async fn no_release_is_whole_before_its_respondents_are_counted() {
     let stage = start().await;
     let plain = create(&stage, "plain", "days = 3", LOW_SCORES).await;
     check_in(&stage, 12, plain, &[App::Own, App::Own]).await;
@@ -131,7 +131,7 @@ async fn an80_no_release_is_whole_before_its_respondents_are_counted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an82_phones_that_were_given_no_schema_are_respondents() {
+async fn phones_that_were_given_no_schema_are_respondents() {
     let stage = start().await;
     let job =
         create_measured(&stage, "six", "days = 1, releases = '6h'", "COUNT(*) AS n FROM warnings").await;
@@ -151,7 +151,7 @@ async fn an82_phones_that_were_given_no_schema_are_respondents() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an73_a_job_lacks_the_old_apps_that_join_after_the_schema_has_grown() {
+async fn a_job_lacks_the_old_apps_that_join_after_the_schema_has_grown() {
     let stage = start().await;
     let job = create_measured(&stage, "n", "days = 2", LOW_SCORES).await;
     check_in(&stage, 12, job, &[App::Own]).await;
@@ -165,7 +165,7 @@ async fn an73_a_job_lacks_the_old_apps_that_join_after_the_schema_has_grown() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an75_no_job_lacks_the_apps_that_had_a_schema_before_its_first_job() {
+async fn no_job_lacks_the_apps_that_had_a_schema_before_its_first_job() {
     let stage = start().await;
     let job = create_measured(&stage, "n", "days = 2", LOW_SCORES).await;
     check_in(&stage, 12, job, &[App::Own, App::Newer]).await;
@@ -178,7 +178,7 @@ async fn an75_no_job_lacks_the_apps_that_had_a_schema_before_its_first_job() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an70_a_long_job_does_not_lack_for_good_the_new_installations_of_its_28th_day() {
+async fn a_long_job_does_not_lack_for_good_the_new_installations_of_its_28th_day() {
     let stage = start().await;
     let job = create_measured(&stage, "long", "days = 56", "COUNT(*) AS n FROM warnings").await;
     check_in(&stage, 27 * 24 + 12, job, &[App::Own, App::Silent]).await;
@@ -249,7 +249,7 @@ async fn a_front_logs_a_count_of_respondents_for_each_job_that_no_other_will_do_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn vl1_a_long_job_gets_a_count_of_respondents_though_the_same_one_was_retired() {
+async fn a_long_job_gets_a_count_of_respondents_though_the_same_one_was_retired() {
     let stage = Stage::start(Options::default()).await;
     let create = async |name: &str, days: u32| {
         let sql =

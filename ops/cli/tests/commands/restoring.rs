@@ -51,7 +51,7 @@ fn a_backup_from_before_both_a_new_group_and_a_rotation_is_rotated_and_then_rebu
 }
 
 #[test]
-fn op83_a_removed_triple_that_a_restore_brings_back_holds_up_no_giving_up() {
+fn a_removed_triple_that_a_restore_brings_back_holds_up_no_giving_up() {
     let stage = Stage::serving("--tokens off --groups 2");
     stage.copy("tally-local", "backup");
     let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 1, releases = '1h', start = 'next hour') \
@@ -77,7 +77,7 @@ fn op83_a_removed_triple_that_a_restore_brings_back_holds_up_no_giving_up() {
 }
 
 #[test]
-fn op74_a_group_that_is_in_no_backup_is_named_before_its_first_day() {
+fn a_group_that_is_in_no_backup_is_named_before_its_first_day() {
     let stage = Stage::serving("");
     stage.copy("tally-local", "backup");
     let mut adding = stage.site.start("group add");
@@ -89,7 +89,7 @@ fn op74_a_group_that_is_in_no_backup_is_named_before_its_first_day() {
 }
 
 #[test]
-fn op70_a_backup_from_the_middle_of_a_rotation_can_be_rotated_again() {
+fn a_backup_from_the_middle_of_a_rotation_can_be_rotated_again() {
     let stage = Stage::serving("--tokens off");
     let finish = || {
         stage.rotate("switch");

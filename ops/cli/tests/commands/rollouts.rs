@@ -2,13 +2,14 @@
 
 use std::fs;
 
-use deployment::{Binaries, Cluster, Options, Shape, Topology, init};
-use front::api::{Role, RolloutReport, RolloutState};
+use deployment::{Options, Shape, Topology};
+use front::api::Role;
 use futures_util::future::join_all;
 use phone::{Action, Columns, Config, Event, Limits, MemoryStorage, Outcome, Phone, Step, Warning};
 use platform::ClockPlan;
 use protocol::{Entry, Hash, Job, Offer, Slot, Verdict as Receipt, View, decode};
 use query::verdict::Verdict;
+use results::{RolloutReport, RolloutState};
 use tokio::{
     task::block_in_place,
     time::{Duration, Instant, sleep},
@@ -22,7 +23,7 @@ use crate::{
     releases::Phones,
     running::{open, persist, to_front},
     sdk::slot_with_time_left_today,
-    site::{PATIENCE, Site, TALLY, eventually, has_row},
+    site::{PATIENCE, Site, eventually, has_row},
 };
 
 const OVERRULED: &str = "COUNTIF(action = 'trusted') / COUNT(*) AS overruled FROM warnings";
@@ -43,8 +44,8 @@ impl Trial {
         let topology =
             Topology::local(Shape { fronts: 2, relays: 1, ..Shape::default() }, &site.loopback.address());
         let options = Options { clock_plan: Some(site.path("clock.json")), ..Options::default() };
-        let deployment = init(&topology, site.path("tally-local"), options).unwrap();
-        let cluster = Cluster::start(deployment.clone(), Binaries::beside(TALLY)).unwrap();
+        let deployment = site.init(&topology, options);
+        let cluster = site.start_cluster();
         open(&cluster).await;
         for (version, flag) in [(1, "--yes"), (2, "--candidate"), (3, "--candidate")] {
             fs::write(site.path("weights"), [version]).unwrap();
@@ -178,7 +179,9 @@ async fn a_team_gives_a_model_to_a_tenth_and_then_half_of_phones_and_promotes_it
     .unwrap();
     site.fails(&format!("rollout start second.sql --model 3 {ours}"), "one rollout at a time");
     fs::copy(site.path("second.sql"), site.path("trial.missed.sql")).unwrap();
-    site.fails(&format!("job amend trial.missed.sql {ours}"), "cannot share a name");
+    for command in ["plan --amend", "amend"] {
+        site.fails(&format!("job {command} trial.missed.sql {ours}"), "cannot share a name");
+    }
     site.ok("model publish weights --version 99 --candidate");
     site.fails(&format!("rollout start second.sql --model 99 {ours}"), "model_version cannot hold");
     let copy = Job { name: "copy".into(), ..stage.api.job("trial").await.unwrap().job };

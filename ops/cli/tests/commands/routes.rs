@@ -4,14 +4,14 @@
 
 use std::{collections::BTreeMap, fs, path::Path};
 
-use deployment::{Binaries, Cluster, Node, Role, Service, read_toml};
+use deployment::{Cluster, Node, Role, Service, read_toml};
 use protocol::{Hash, service::GROUP_HEADER};
 use transport::{BearerToken, Bytes, Client, Party, PlainText, RoleToken, StatusCode};
 use witness_client::LogKey;
 
 use crate::{
     running::{open, persist, to_front},
-    site::{PATIENCE, Site, TALLY, eventually, repository},
+    site::{PATIENCE, Site, eventually, repository},
 };
 
 const CALLERS: [Party; 5] = [Party::Operator, Party::Ledger, Party::Aggregator, Party::Front, Party::Issuer];
@@ -88,7 +88,7 @@ impl Rotated {
         let topology = fs::read_to_string(site.path("draft/admin/topology.toml")).unwrap();
         fs::write(site.path("topology.toml"), topology + &[1, 2, 3, 4].map(keeper).concat()).unwrap();
         site.ok("init --topology topology.toml");
-        let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+        let cluster = site.start_cluster();
         open(&cluster).await;
         let insist = |line: &str| eventually(|| site.run(line));
         let old = site.deployment().operator_token().unwrap();

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::ensure;
 use axum::{Router, http::Uri, routing::get};
-use deployment::{Binaries, Cluster, Options, Shape, Topology, init};
+use deployment::{Cluster, Options, Shape, Topology};
 use ledger_client::Visibility;
 use protocol::{Entry, Hash, Model};
 use tokio::{
@@ -20,7 +20,7 @@ use tokio::{
 };
 use transport::{Bytes, Client, Method, StatusCode};
 
-use crate::site::{PATIENCE, Site, TALLY};
+use crate::site::{PATIENCE, Site};
 
 /// The one file of every model that [`grow`] logs.
 pub const WEIGHTS: &[u8] = b"weights";
@@ -62,8 +62,8 @@ pub fn topology(site: &Site) -> Topology {
 
 /// Makes the site's deployment, and brings it to where phones are offered a key.
 pub async fn start(site: &Site, options: Options<'_>) -> Cluster {
-    let deployment = init(&topology(site), site.path("tally-local"), options).unwrap();
-    let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
+    site.init(&topology(site), options);
+    let cluster = site.start_cluster();
     open(&cluster).await;
     cluster
 }

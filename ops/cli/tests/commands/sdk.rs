@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf};
 
-use deployment::{Binaries, Cluster, Options, Role, Service, Shape, Topology, init};
+use deployment::{Cluster, Options, Role, Service, Shape, Topology};
 use front::api;
 use ledger_client::Visibility;
 use phone::{Expr, Limits, Question, Schema, WARNINGS};
@@ -16,7 +16,7 @@ use crate::{
     apps::{class_path, generated, kotlin, python, python_interpreter},
     outsiders::run,
     running::{fetch, grow, log, open, persist, start, wait_until_offered},
-    site::{PATIENCE, Site, TALLY, Up, repository},
+    site::{PATIENCE, Site, Up, repository},
 };
 
 const CROWD: i64 = 120;
@@ -260,8 +260,8 @@ pub async fn with_relay_and_tokens() -> (Site, Cluster, Slot) {
     let topology =
         Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address());
     let options = Options { clock_plan: Some(clock), ..Options::default() };
-    let deployment = init(&topology, site.path("tally-local"), options).unwrap();
-    let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
+    site.init(&topology, options);
+    let cluster = site.start_cluster();
     open(&cluster).await;
     (site, cluster, slot)
 }

@@ -41,6 +41,8 @@ fn one_phones_events_are_released_day_after_day_but_only_if_its_app_asks_for_a_s
         assert!(history.contains("without noise"), "{history}");
         assert!(has_row(&shown, &format!("contact 1 {warnings}")), "{shown}");
     }
+    let vaults = fs::read_dir(site.path(".tally-vaults")).unwrap().count();
+    assert_eq!(vaults, 1, "only the careful phone has a vault, in which a day that has leapt would stay");
     assert!(sandbox.output().starts_with("This is a sandbox. It has no privacy"));
     assert!(sandbox.signal(rustix::process::Signal::INT).success() && !site.path("tally-sandbox").exists());
 }

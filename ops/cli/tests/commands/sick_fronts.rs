@@ -64,7 +64,7 @@ fn a_front_that_has_never_had_a_checkpoint_gets_no_encapsulated_requests() {
 }
 
 #[test]
-fn dl16_a_relay_whose_front_gives_it_no_checkpoint_is_not_ready() {
+fn a_relay_whose_front_gives_it_no_checkpoint_is_not_ready() {
     let stage = Stage::serving("");
     cut_off_the_first_front(&stage);
     stage.cluster.process("front-1").unwrap().restart().unwrap();

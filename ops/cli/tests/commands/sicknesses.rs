@@ -13,9 +13,7 @@ use std::{
 };
 
 use axum::Router;
-use deployment::{
-    Binaries, Cluster, Link, NODE_FILE, Operator, Options, Process, Role, Service, Shape, Topology, init,
-};
+use deployment::{Binaries, Link, NODE_FILE, Operator, Options, Process, Role, Service, Shape, Topology};
 use fleet::{Links, VolatileDisks};
 use platform::ClockPlan;
 use power_cut::Syncs;
@@ -93,8 +91,8 @@ impl Ward {
             Topology::local(shape, &site.loopback.address()).with_local_keepers().with_local_standby();
         let clock_plan = Some(site.path("clock.json"));
         let options = Options { clock_plan, dial: Some(&mut dial), ..Options::default() };
-        let deployment = init(&topology, site.path("tally-local"), options).unwrap();
-        let cluster = Cluster::new(deployment, Binaries::beside(TALLY)).unwrap();
+        site.init(&topology, options);
+        let cluster = site.cluster();
         let disks = VolatileDisks::of(cluster.present().filter(|it| it.node().role != Role::Relay)).unwrap();
         cluster.start_all().unwrap();
         let stage = Stage::of(site, cluster);
@@ -269,7 +267,7 @@ fn file(stage: &Stage, process: &Process) -> PathBuf {
 }
 
 #[test]
-fn rc4_a_front_starts_and_serves_on_a_disk_that_hangs() {
+fn a_front_starts_and_serves_on_a_disk_that_hangs() {
     let ward = Ward::open(false);
     ward.stage.cluster.process("front-2").unwrap().kill();
     ward.infect(ward.patient(Role::Front), StartOnHungDisk);
@@ -278,7 +276,7 @@ fn rc4_a_front_starts_and_serves_on_a_disk_that_hangs() {
 }
 
 #[test]
-fn dl5_a_lone_keeper_is_named_if_its_line_is_slow_or_its_disk_hangs() {
+fn a_lone_keeper_is_named_if_its_line_is_slow_or_its_disk_hangs() {
     let ward = Ward::open(false);
     let (keeper, site) = (ward.patient(Role::Keeper), &ward.stage.site);
     let case = ward.infect(keeper, SlowLine);

@@ -70,7 +70,7 @@ async fn start(site: &Site) -> Cluster {
     // By another process: a file that this one had open while another test forked could not be run.
     let write = "printf %s \"$1\" >\"$2\" && chmod +x \"$2\"";
     assert!(Command::new("sh").args(["-c", write, "sh", &script]).arg(&tally).status().unwrap().success());
-    let cluster = Cluster::new(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    let cluster = site.cluster();
     for front in cluster.with_role(Role::Front) {
         front.set_binaries(Binaries { tally: tally.clone(), ..Binaries::beside(TALLY) });
     }

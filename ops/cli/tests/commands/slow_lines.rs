@@ -176,7 +176,7 @@ fn a_token_is_revoked_though_two_witnesses_are_over_a_second_away() {
 }
 
 #[test]
-fn nd72_each_command_works_at_once_though_two_witnesses_are_three_seconds_away() {
+fn each_command_works_at_once_though_two_witnesses_are_three_seconds_away() {
     let stage = Stage::serving("");
     Line::Far(Duration::from_secs(3)).lay(&stage, Role::Ledger, "ledger.toml", &["witness-1", "witness-2"]);
     stage.skip_hours(1);

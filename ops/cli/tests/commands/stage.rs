@@ -2,34 +2,22 @@
 
 use std::{fs, path::PathBuf, process::Command};
 
-use deployment::{Binaries, Cluster, Operator, Role, Service};
+use deployment::{Cluster, Operator, Role, Service};
 use platform::{ClockPlan, real_ms};
-use protocol::Day;
 use tokio::runtime::Runtime;
 use transport::{Bytes, Client, Method};
 
 use crate::{
     newcomers::Newcomers,
     running::{open, persist},
-    site::{PATIENCE, Site, TALLY, eventually},
+    site::{PATIENCE, Site, eventually},
 };
-
-const FIRST_DAY: Day = Day(21_915);
 
 pub struct Stage {
     pub cluster: Cluster,
     pub site: Site,
     pub runtime: Runtime,
     pub phones: Newcomers,
-}
-
-impl Site {
-    /// With no deployment yet. The clock is `clock.json`.
-    pub fn with_a_clock_at_noon() -> Self {
-        let (site, noon) = (Self::empty(), FIRST_DAY.slots().start.plus(12).time());
-        ClockPlan::starting_now(noon, 10.0).write(site.path("clock.json")).unwrap();
-        site
-    }
 }
 
 impl Stage {
@@ -39,7 +27,7 @@ impl Stage {
         site.ok(
             format!("init --address {} --test-clock clock.json {options}", site.loopback.address()).trim()
         );
-        let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+        let cluster = site.start_cluster();
         Self::of(site, cluster)
     }
 

@@ -2,7 +2,7 @@
 
 use std::{fs, process::Command, time::Duration};
 
-use deployment::{Binaries, Cluster, Link, Options, Process, Role, Service, Shape, Topology, init};
+use deployment::{Cluster, Link, Options, Process, Role, Service, Shape, Topology};
 use platform::Clock;
 use protocol::{Entry, Hash};
 use tlog::{AddCheckpoint, Ed25519, Signed, Witnessed};
@@ -14,7 +14,7 @@ use crate::{
     newcomers::Newcomers,
     outsiders::run,
     running::{GoBetween, fetch, grow, open, persist, to_front},
-    site::{Site, TALLY, eventually, has_row},
+    site::{Site, eventually, has_row},
 };
 
 struct Stage {
@@ -80,7 +80,7 @@ async fn four_stock_witnesses_serve_over_https_from_afar_at_one_request_a_second
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lg6_a_proposer_that_is_cut_off_from_its_peers_sends_no_request_out_of_turn() {
+async fn a_proposer_that_is_cut_off_from_its_peers_sends_no_request_out_of_turn() {
     let stage = Stage::with_three_up().await;
     let leader = persist(async || stage.cluster.leader(None).await.ok_or("none answers")).await;
     let mut others = Vec::from_iter(stage.cluster.with_role(Role::Ledger));
@@ -110,7 +110,7 @@ async fn lg6_a_proposer_that_is_cut_off_from_its_peers_sends_no_request_out_of_t
 
 /// It cannot tell whether another has outbid it, and calls them too.
 #[tokio::test(flavor = "multi_thread")]
-async fn rc54_a_leader_that_reaches_no_keeper_stops_calling_a_witness_that_fails() {
+async fn a_leader_that_reaches_no_keeper_stops_calling_a_witness_that_fails() {
     let stage = Stage::with_three_up().await;
     let calls = || stage.witnesses[3].requests.lock().unwrap().len();
     persist(async || (calls() >= 3).then_some(()).ok_or("the one that is down is not called")).await;
@@ -241,12 +241,7 @@ async fn how_long_each_placement_takes() {
             _ => to.address(service),
         };
         let options = Options { dial: Some(&mut dial), ..Options::default() };
-        init(
-            &if has_keepers { whole(&site).with_local_keepers() } else { whole(&site) },
-            site.path("tally-local"),
-            options,
-        )
-        .unwrap();
+        site.init(&if has_keepers { whole(&site).with_local_keepers() } else { whole(&site) }, options);
         Stage::start(site, Vec::new()).await.measure(placement).await;
     }
     Stage::with_three_up().await.measure("stock witnesses, one down").await;
@@ -271,7 +266,7 @@ impl Stage {
     }
 
     async fn start(site: Site, witnesses: Vec<Litewitness>) -> Self {
-        let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+        let cluster = site.start_cluster();
         open(&cluster).await;
         Self { cluster, witnesses, phones: Newcomers::of(site.deployment()), site }
     }

@@ -94,6 +94,17 @@ fn a_job_that_selects_no_count_has_the_shares_of_the_rows_behind_its_numbers() {
 }
 
 #[test]
+fn a_phone_checks_in_even_if_none_of_its_rows_counts() {
+    let site = Site::empty();
+    fs::write(site.path("events.csv"), "phone,confidence\n1,900\n2,600\n3,600\n4,600\n").unwrap();
+    for rest in ["COUNTIF(confidence > 800) FROM warnings", "COUNT(*) FROM warnings WHERE confidence > 800"] {
+        write_job(&site, "epsilon = 2", rest);
+        let words = site.ok("job try job.sql --events events.csv --scale 1000");
+        assert!(words.contains("100.0% of 4000 check-ins answered."), "{words}");
+    }
+}
+
+#[test]
 fn an_estimate_for_each_hour_names_its_denominator_and_has_a_true_value() {
     let site = Site::empty();
     write_job(&site, "epsilon = 3", "platform, COUNT(*) AS n FROM warnings WHERE hours_ago <= 1 GROUP BY 1");
@@ -266,6 +277,7 @@ fn a_file_that_the_sdk_would_not_record_is_refused_by_its_row() {
         ("sender\ngroup\n", "the job reads confidence"),
         ("sender,confidence\ngroup,600\nfriend,600\n", "in row 2: sender is \"friend\""),
         ("sender,confidence\ngroup,0.6\n", "must be an integer from 500 to 999"),
+        ("sender,confidence\ngroup,1200\n", "a trial takes none beyond the range"),
         ("sender,confidence\n,600\n", "sender is empty"),
         ("sender,confidence,time\ngroup,600,noon\n", "write it as 2030-01-31T09:30:00Z"),
         ("sender,confidence,table\ngroup,600,scam_reports\n", "no rows of the table warnings"),

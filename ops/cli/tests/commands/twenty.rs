@@ -3,10 +3,11 @@
 use std::{collections::BTreeMap, fs};
 
 use deployment::Options;
-use front::api::{NamedSql, ReleaseReport, why_refused_by_any};
+use front::api::{NamedSql, why_refused_by_any};
 use futures_util::future::join_all;
 use phone::{Columns, Config, Event, Limits, MemoryStorage, Phone, Schema};
 use query::{Fleet, Width};
+use results::ReleaseReport;
 use serde_json::Value;
 
 use crate::{

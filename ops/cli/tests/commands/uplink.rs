@@ -14,7 +14,7 @@ use crate::{admission::Stage, running::to_front};
 
 /// The file takes 70 seconds of a line of 60 kB a second.
 #[tokio::test(flavor = "multi_thread")]
-async fn ap80_a_model_is_published_over_a_line_on_which_it_takes_over_a_minute() {
+async fn a_model_is_published_over_a_line_on_which_it_takes_over_a_minute() {
     let stage = Stage::start(Options::default()).await;
     let (deployment, (_, front)) = (stage.site.deployment(), to_front(&stage.site));
     let line = TcpListener::bind(format!("{}:0", stage.site.loopback.address())).await.unwrap();

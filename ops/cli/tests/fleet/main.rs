@@ -6,15 +6,14 @@ mod backlogs;
 mod changes;
 mod command;
 mod faults;
-mod operator;
 mod outages;
 mod overtime;
 mod phones;
-mod random;
 mod regions;
 mod rollbacks;
 mod rolling;
-mod run;
 mod seeds;
 mod shares;
 mod tokens;
+
+use harness::{operator, random, run};

@@ -209,7 +209,7 @@ fn jobs_by_whole_days_are_counted_exactly_and_keep_their_budgets() {
 
 /// With the front down, hours end between recording and sealing, so the oldest warnings wait for a later upload.
 #[test]
-fn fl11_warnings_that_wait_for_a_later_upload_are_counted_once() {
+fn warnings_that_wait_for_a_later_upload_are_counted_once() {
     let run = Run::of(
         r#"phones = 200
         days = 3

@@ -20,7 +20,7 @@ async fn switch_to(stage: &Stage, binary: Vec<u8>) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn op4_an_upgrade_is_taken_back_and_uploads_go_on_once_its_build_is_retired() {
+async fn an_upgrade_is_taken_back_and_uploads_go_on_once_its_build_is_retired() {
     let stage = Stage::start().await;
     stage.save_some().await;
     fs::write(stage.folder.path().join("bad"), another_build()).unwrap();
@@ -45,7 +45,7 @@ fn old_build() -> Vec<u8> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn op5_nodes_are_refused_a_build_that_they_cannot_run_before_anything_changes() {
+async fn nodes_are_refused_a_build_that_they_cannot_run_before_anything_changes() {
     let stage = Stage::start().await;
     fs::write(stage.folder.path().join("old"), old_build()).unwrap();
     let refusal = stage.tally("upgrade old --commit old").unwrap_err();
@@ -65,7 +65,7 @@ pub fn enclaves(stage: &Stage) -> BTreeSet<i32> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn dl11_the_frozen_enclaves_of_one_build_cost_another_no_receipt() {
+async fn the_frozen_enclaves_of_one_build_cost_another_no_receipt() {
     let stage = Stage::start().await;
     let (old, first) = (stage.seal().await, enclaves(&stage));
     fs::write(stage.folder.path().join("new"), another_build()).unwrap();

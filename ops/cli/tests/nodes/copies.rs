@@ -65,7 +65,7 @@ impl Twins {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn jn2_the_uploads_of_a_triple_and_of_its_running_copy_are_all_counted() {
+async fn the_uploads_of_a_triple_and_of_its_running_copy_are_all_counted() {
     let stage = Stage::start().await;
     stage.save_some().await;
     let twins = Twins::of(&stage);
@@ -82,7 +82,7 @@ async fn jn2_the_uploads_of_a_triple_and_of_its_running_copy_are_all_counted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn jn2_a_copy_that_runs_while_the_triple_is_stopped_and_is_then_thrown_away_costs_nothing() {
+async fn a_copy_that_runs_while_the_triple_is_stopped_and_is_then_thrown_away_costs_nothing() {
     let stage = Stage::start().await;
     stage.save_some().await;
     let (twins, front, upload) = (Twins::of(&stage), stage.all(Role::Front)[0], stage.seal().await);
@@ -103,7 +103,7 @@ async fn jn2_a_copy_that_runs_while_the_triple_is_stopped_and_is_then_thrown_awa
 
 /// The originals save their uploads on their own disks, and become the copy only afterwards.
 #[tokio::test(flavor = "multi_thread")]
-async fn jn2_machines_that_a_restore_has_replaced_hand_over_what_the_backup_lacks() {
+async fn machines_that_a_restore_has_replaced_hand_over_what_the_backup_lacks() {
     let stage = Stage::start().await;
     stage.save_some().await;
     let twins = Twins::of(&stage);
@@ -121,7 +121,7 @@ async fn jn2_machines_that_a_restore_has_replaced_hand_over_what_the_backup_lack
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn r8l_a_disk_of_a_copy_that_has_run_takes_the_place_of_any_one_and_loses_nothing() {
+async fn a_disk_of_a_copy_that_has_run_takes_the_place_of_any_one_and_loses_nothing() {
     let stage = Stage::start().await;
     stage.save_some().await;
     let twins = Twins::of(&stage);
@@ -139,7 +139,7 @@ async fn r8l_a_disk_of_a_copy_that_has_run_takes_the_place_of_any_one_and_loses_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn r8k_a_disk_of_an_idle_copy_from_one_backup_loses_nothing_beside_a_disk_that_is_behind() {
+async fn a_disk_of_an_idle_copy_from_one_backup_loses_nothing_beside_a_disk_that_is_behind() {
     let stage = Stage::start().await;
     stage.save_some().await;
     let (twins, originals) = (Twins::of(&stage), stage.all(Role::Aggregator));

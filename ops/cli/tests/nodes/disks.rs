@@ -8,7 +8,7 @@ use crate::{
 };
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nd3_the_status_names_a_disk_that_fails_or_hangs_though_its_node_has_nothing_to_write() {
+async fn the_status_names_a_disk_that_fails_or_hangs_though_its_node_has_nothing_to_write() {
     let stage = Stage::on_volatile_disks().await;
     let [sick, ..] = nodes(&stage);
     let disk = stage.disks.of_node(sick).unwrap();
@@ -23,7 +23,7 @@ async fn nd3_the_status_names_a_disk_that_fails_or_hangs_though_its_node_has_not
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nd4_a_node_that_restarts_beside_a_hung_disk_saves_and_releases() {
+async fn a_node_that_restarts_beside_a_hung_disk_saves_and_releases() {
     let stage = Stage::on_volatile_disks().await;
     let [hung, _, restarted] = nodes(&stage);
     stage.disks.of_node(hung).unwrap().set_syncs(Syncs::Hang);

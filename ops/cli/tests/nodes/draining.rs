@@ -23,7 +23,7 @@ async fn until_both_are_offered(stage: &Stage) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rs16_a_dead_group_takes_no_hour_that_began_after_its_drain() {
+async fn a_dead_group_takes_no_hour_that_began_after_its_drain() {
     let stage = Stage::shaped(Options::default(), false, two_groups).await;
     let tomorrow = stage.publish(&job(24, 4, 4)).await;
     until_both_are_offered(&stage).await;
@@ -42,7 +42,7 @@ async fn rs16_a_dead_group_takes_no_hour_that_began_after_its_drain() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rs16_a_group_that_loses_its_disks_after_its_drain_takes_no_later_hour() {
+async fn a_group_that_loses_its_disks_after_its_drain_takes_no_later_hour() {
     let stage = Stage::shaped(Options::default(), false, two_groups).await;
     until_both_are_offered(&stage).await;
     give(&stage, "group drain 0").await;
@@ -58,7 +58,7 @@ async fn rs16_a_group_that_loses_its_disks_after_its_drain_takes_no_later_hour()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nd51_an_upload_for_a_later_hour_is_put_off_and_a_drain_loses_no_hour_by_it() {
+async fn an_upload_for_a_later_hour_is_put_off_and_a_drain_loses_no_hour_by_it() {
     let stage = Stage::shaped(Options::default(), false, two_groups).await;
     until_both_are_offered(&stage).await;
     stage.look_again(1).await;
@@ -73,7 +73,7 @@ async fn nd51_an_upload_for_a_later_hour_is_put_off_and_a_drain_loses_no_hour_by
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn op14_the_only_group_that_runs_is_not_drained() {
+async fn the_only_group_that_runs_is_not_drained() {
     let stage = Stage::shaped(Options::default(), false, two_groups).await;
     until_both_are_offered(&stage).await;
     cut_power(stage.all(Role::Aggregator)[3..].to_vec());
@@ -88,7 +88,7 @@ pub async fn drain_the_only_group(stage: &Stage) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn op12_a_drained_triple_serves_until_another_has_started() {
+async fn a_drained_triple_serves_until_another_has_started() {
     let stage = Stage::start().await;
     let upload = stage.seal().await;
     drain_the_only_group(&stage).await;
@@ -102,7 +102,7 @@ async fn op12_a_drained_triple_serves_until_another_has_started() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn op13_nodes_that_are_added_do_not_run_the_build_of_an_upgrade_that_was_called_off() {
+async fn nodes_that_are_added_do_not_run_the_build_of_an_upgrade_that_was_called_off() {
     let stage = Stage::start().await;
     let deployment = stage.cluster.deployment();
     // This is what such an upgrade leaves.

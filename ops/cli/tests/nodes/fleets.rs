@@ -43,12 +43,12 @@ fn no_release_is_short_when_every_store_is_restored() {
 /// See journal/homes.md.
 #[test]
 #[ignore = "it keeps four cores busy for 80 s"]
-fn jn14_sixteen_triples_that_share_four_cores_carry_a_load_that_one_does() {
+fn sixteen_triples_that_share_four_cores_carry_a_load_that_one_does() {
     let fleet = SMALL.replace("phones = 2000", "phones = 60000");
     sixteen_triples_keep_up("4", "150", &format!("phase = [{{ duration_s = 40, rate = 300 }}]\n{fleet}"));
 }
 
-/// One triple needs 20 s of the core for this. See journal/bug-jn14-jn34-jo12-stalls-on-starved-cores.md.
+/// One triple needs 20 s of the core for this. See journal/bugs/jn14-jn34-jo12-stalls-on-starved-cores.md.
 #[test]
 #[ignore = "a known issue, which takes two minutes to show"]
 #[should_panic(expected = "they fall behind")]

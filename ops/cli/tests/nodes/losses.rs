@@ -58,7 +58,7 @@ async fn seal_as_lost(stage: &Stage, open: &segment::Open) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rc11_a_lost_segment_takes_no_later_hour_though_the_proposers_clocks_are_fast() {
+async fn a_lost_segment_takes_no_later_hour_though_the_proposers_clocks_are_fast() {
     let stage = Stage::start().await;
     let open = open_an_idle_segment(&stage).await;
     let own = stage.folder.path().join("fast.json");
@@ -77,7 +77,7 @@ async fn rc11_a_lost_segment_takes_no_later_hour_though_the_proposers_clocks_are
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rc11_kd6_nothing_is_saved_in_a_lost_hour_and_the_status_fails_until_that_ends() {
+async fn nothing_is_saved_in_a_lost_hour_and_the_status_fails_until_that_ends() {
     let stage = Stage::start().await;
     let upload = stage.seal().await;
     let size = seal_as_lost(&stage, &open_an_idle_segment(&stage).await).await;
@@ -95,7 +95,7 @@ async fn rc11_kd6_nothing_is_saved_in_a_lost_hour_and_the_status_fails_until_tha
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn jn17_a_lost_seal_that_waited_for_a_dead_store_takes_no_hour_that_began_meanwhile() {
+async fn a_lost_seal_that_waited_for_a_dead_store_takes_no_hour_that_began_meanwhile() {
     let stage = Stage::start().await;
     stage.save_some().await;
     let (idle, [first, second, dead]) = (open_an_idle_segment(&stage).await, nodes(&stage));
@@ -118,7 +118,7 @@ async fn jn17_a_lost_seal_that_waited_for_a_dead_store_takes_no_hour_that_began_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nd52_an_upload_for_a_later_hour_does_not_widen_a_loss_of_batches() {
+async fn an_upload_for_a_later_hour_does_not_widen_a_loss_of_batches() {
     let stage = Stage::start().await;
     stage.save_some().await;
     stage.takes_an_upload_for(10).await;
@@ -160,7 +160,7 @@ async fn known_issue_kd18_a_release_comes_after_a_power_cut_though_one_node_stay
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn op73_nodes_stop_asking_for_a_release_that_was_given_up_though_a_longer_one_needs_its_hour() {
+async fn nodes_stop_asking_for_a_release_that_was_given_up_though_a_longer_one_needs_its_hour() {
     let stage = Stage::start().await;
     stage.publish(&crate::stage::job(2, 12, 12)).await;
     stage.go_to(2).await;

@@ -13,26 +13,12 @@ mod losses;
 mod metrics;
 mod one_by_one;
 mod operating;
-#[path = "../fleet/operator.rs"]
-mod operator;
-#[path = "../fleet/random.rs"]
-mod random;
 mod receipts;
 mod refilling;
 mod removing;
 mod replaced;
 mod rollbacks;
-#[allow(dead_code, reason = "the tests of `tally fleet` use the rest")]
-#[path = "../fleet/run.rs"]
-mod run;
-#[allow(dead_code, reason = "the tests of accidents use the rest")]
-#[path = "../settling/mod.rs"]
-mod settling;
-#[allow(dead_code, reason = "likewise")]
-#[path = "../accidents/stage.rs"]
-mod stage;
 mod stalls;
-#[allow(dead_code, reason = "likewise")]
-#[path = "../accidents/tap.rs"]
-mod tap;
 mod triple;
+
+use harness::{operator, random, run, stage, tap};

@@ -31,7 +31,7 @@ async fn until(stage: &Stage, name: &str, holds: fn(u64) -> bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nd8_the_metrics_of_the_alerts_follow_the_nodes_health() {
+async fn the_metrics_of_the_alerts_follow_the_nodes_health() {
     let stage = Stage::start().await;
     stage.save_some().await;
     stage.go_to(3).await;

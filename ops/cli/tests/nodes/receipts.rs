@@ -172,8 +172,7 @@ async fn restart_in_turn(stage: &Stage, witnesses: &[&Process]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nd70_every_node_gives_receipts_though_keepers_restarted_in_turn_unnoticed_while_the_ledger_was_down()
-{
+async fn every_node_gives_receipts_though_keepers_restarted_in_turn_unnoticed_while_the_ledger_was_down() {
     let stage = Stage::start().await;
     stage.recover().await;
     until_every_segment_names_all(&stage).await;
@@ -200,7 +199,7 @@ async fn nd70_every_node_gives_receipts_though_keepers_restarted_in_turn_unnotic
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rc8_receipts_go_on_while_the_ledger_is_down_and_every_keeper_restarts_twice() {
+async fn receipts_go_on_while_the_ledger_is_down_and_every_keeper_restarts_twice() {
     let stage = Stage::start().await;
     stage.recover().await;
     until_every_segment_names_all(&stage).await;

@@ -22,7 +22,7 @@ async fn segments(stage: &Stage) -> Segments {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nd1_a_wiped_node_serves_but_is_not_ready_while_the_only_other_copy_is_away() {
+async fn a_wiped_node_serves_but_is_not_ready_while_the_only_other_copy_is_away() {
     let stage = with_real_waits().await;
     let [wiped, holder, absent] = nodes(&stage);
     absent.kill();
@@ -53,7 +53,7 @@ async fn nd1_a_wiped_node_serves_but_is_not_ready_while_the_only_other_copy_is_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nd2_every_machine_is_declared_lost_and_replaced_in_turn_and_nothing_is_lost() {
+async fn every_machine_is_declared_lost_and_replaced_in_turn_and_nothing_is_lost() {
     let stage = with_real_waits().await;
     for node in nodes(&stage) {
         stage.save_some().await;
@@ -69,7 +69,7 @@ async fn nd2_every_machine_is_declared_lost_and_replaced_in_turn_and_nothing_is_
 
 /// The test itself is the writer whose `Open` the ledger has held up.
 #[tokio::test(flavor = "multi_thread")]
-async fn sg1_a_refill_takes_the_first_batch_of_a_segment_that_has_yet_to_open() {
+async fn a_refill_takes_the_first_batch_of_a_segment_that_has_yet_to_open() {
     let stage = with_real_waits().await;
     stage.save_some().await;
     let [first, second, _] = nodes(&stage);

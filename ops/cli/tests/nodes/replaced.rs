@@ -43,7 +43,7 @@ async fn until_it_knows(stage: &Stage, old: &Process) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nd6_a_replaced_node_neither_counts_nor_releases() {
+async fn a_replaced_node_neither_counts_nor_releases() {
     let (stage, elsewhere) = (Stage::start().await, Loopback::reserve().unwrap());
     stage.save_some().await;
     let (old, _) = replace(&stage, &elsewhere).await;
@@ -63,7 +63,7 @@ async fn nd6_a_replaced_node_neither_counts_nor_releases() {
 
 /// Its keys pass for fresh only once it has been given a peer's whole keyring.
 #[tokio::test(flavor = "multi_thread")]
-async fn op7_a_replaced_node_that_cannot_hear_the_ledger_is_given_no_keys() {
+async fn a_replaced_node_that_cannot_hear_the_ledger_is_given_no_keys() {
     let (stage, elsewhere) = (Stage::start().await, Loopback::reserve().unwrap());
     stage.save_some().await;
     let (old, folder) = replace(&stage, &elsewhere).await;

@@ -5,7 +5,7 @@ use deployment::Role;
 use crate::{stage::Stage, tap::Link};
 
 #[tokio::test(flavor = "multi_thread")]
-async fn jn10_a_restore_of_a_triple_with_all_its_keepers_leaves_the_open_hour_unverified() {
+async fn a_restore_of_a_triple_with_all_its_keepers_leaves_the_open_hour_unverified() {
     let stage = Stage::with_keepers().await;
     stage.save_some().await;
     // The ledger gets no mark meanwhile.

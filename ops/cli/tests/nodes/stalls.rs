@@ -109,7 +109,7 @@ async fn an_hour_whose_triple_is_only_stopped_cannot_be_given_up() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn jn15_a_slot_that_cannot_be_counted_holds_up_no_other_day() {
+async fn a_slot_that_cannot_be_counted_holds_up_no_other_day() {
     let stage = Stage::start().await;
     let tomorrow = stage.publish(&job(24, 1, 1)).await;
     save_nonsense(&stage, stage.save_some().await[0].header).await;
@@ -131,7 +131,7 @@ pub async fn assert_it_comes_unaided(stage: &Stage, hour: u32, command: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn jn15_a_slot_that_cannot_be_counted_holds_up_no_later_hour_of_its_day() {
+async fn a_slot_that_cannot_be_counted_holds_up_no_later_hour_of_its_day() {
     let stage = Stage::start().await;
     save_nonsense(&stage, stage.save_some().await[0].header).await;
     for hour in 2..4 {

@@ -1,9 +1,9 @@
 // What a page of results leads with: the chosen number, and one line on whether it can be used.
 
 import { aside, fact, facts, h } from "../dom.js";
-import { span } from "../words.js";
+import { parsed, span } from "../words.js";
 import { describe, figures } from "./states.js";
-import { difference, total } from "./totals.js";
+import { difference, growsWithPhones, total } from "./totals.js";
 
 /** How far an interval may reach from its value, to be acted on: in points for a rate, and otherwise as a share of the value. */
 const WIDEST_RATE = 0.026;
@@ -23,7 +23,10 @@ export function answer({ job, release, metric, series, filter, dimensions }, nam
   const totals = lines.map(({ wanted }) => total(job, release, metric, wanted));
   const change = lines.length === 2 && difference(job, release, metric, lines[0].wanted, lines[1].wanted);
   const chosen = dimensions.map((/** @type {{ at: number }} */ { at }) => filter[at]).filter(Boolean);
-  const [tone, verdict] = usability(totals);
+  const isOfUnequalFleets = lines.length === 2 && growsWithPhones(metric);
+  const [tone, verdict] = usability(totals, isOfUnequalFleets);
+  const table = parsed(job.question).from;
+  const forEachPhone = isOfUnequalFleets && /^\w+$/.test(table) && table !== "check_ins";
   return h(
     "section",
     { class: "card answer", "aria-label": "The answer" },
@@ -33,6 +36,7 @@ export function answer({ job, release, metric, series, filter, dimensions }, nam
       change && fact("Difference", ...changed(change)),
     ),
     h("p", { class: `banner ${tone}` }, verdict),
+    forEachPhone && h("a", { href: `#/new?by-model=${table}` }, `Ask what share of each model’s phones have ${table}`),
   );
 }
 
@@ -48,9 +52,10 @@ function changed(change) {
 
 /**
  * @param {Total[]} totals
+ * @param {boolean} isOfUnequalFleets
  * @returns {[string, string]} A tone, and the line.
  */
-function usability(totals) {
+function usability(totals, isOfUnequalFleets) {
   if (totals.some(({ state }) => state !== "released")) {
     return ["bad", "Not usable: too few phones added to it. Choose longer releases, or a larger cohort."];
   }
@@ -61,6 +66,7 @@ function usability(totals) {
     ...(totals.some(isWide) ? ["its interval is wide"] : []),
     ...(totals.some(({ atLeast }) => atLeast) ? ["it is only a lower bound"] : []),
     ...(totals.some(({ lacksCohorts }) => lacksCohorts) ? ["it leaves out withheld cohorts"] : []),
+    ...(isOfUnequalFleets ? ["a model that runs on more phones has more of it"] : []),
     ...totals.flatMap(({ marks }) => marks.map(({ words }) => `it is marked “${words}”`)),
   ]);
   if (doubts.size > 0) return ["waiting", `Use with care: ${[...doubts].join("; ")}.`];

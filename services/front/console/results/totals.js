@@ -43,6 +43,9 @@ export function metrics(job, hasRates) {
   return [...own, ...(hasRates ? (job.counters.length > 0 ? counts : [uploads]).map(perThousand) : [])];
 }
 
+/** Whether one of the `metrics` is a count, is worked out from one, or is divided by phones whichever model they run. */
+export const growsWithPhones = ({ measure }) => !measure || Boolean(measure.hourly) || JSON.stringify(measure.arithmetic ?? "").includes('"count":');
+
 /** Whether two jobs of one name ask the same question with the same bounds, so that they can share a chart. */
 export function isComparable(first, second) {
   const asked = (job) =>

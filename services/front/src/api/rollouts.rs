@@ -1,15 +1,9 @@
-//! Giving a model to some phones, and judging it.
+//! Giving a model to some phones, and checking its verdict.
 
-mod judging;
-mod words;
-
-use protocol::{Hash, Slot, Slots};
-use query::{Caveat, Interval, verdict::Verdict};
-use question::Criterion;
+use results::{Evidence, RolloutReport, StageReport};
 use serde::{Deserialize, Serialize};
 
-pub use self::judging::Evidence;
-use super::{Error, Lack, VerifyingClient, verifying::refused};
+use super::{Error, VerifyingClient, verifying::refused};
 
 /// A rollout's first stage.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,124 +41,18 @@ pub struct Promotion {
     pub force: bool,
 }
 
-/// Which phones run a rollout's candidate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum RolloutState {
-    /// None yet.
-    Scheduled,
-    /// Some.
-    Running,
-    /// None, since its last stage has run out.
-    Ended,
-    /// None, since someone took it back or its verdict did.
-    RolledBack,
-    /// All.
-    Promoted,
-}
-
-/// All about a rollout.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RolloutReport {
-    /// That of its stages.
-    pub name: String,
-    /// Where it stands.
-    pub state: RolloutState,
-    /// That of any stage which stops it, or else of the latest that has measured its aim. Stages are never pooled.
-    pub verdict: Verdict,
-    /// The same for people.
-    pub summary: String,
-    /// Oldest first.
-    pub stages: Vec<StageReport>,
-}
-
-/// One percentage of a rollout.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct StageReport {
-    /// The id of its entry.
-    pub job: Hash,
-    /// The candidate's version.
-    pub model: u32,
-    /// Of phones that run it.
-    pub percent: u8,
-    /// Until the next stage begins.
-    pub slots: Slots,
-    /// The aim and then the guards, as of the last of the days.
-    pub rates: Vec<RateReport>,
-    /// Those that are out, up to any whose verdict stops the rollout.
-    pub days: Vec<DayReport>,
-}
-
-/// One rate that judges a stage.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RateReport {
-    /// Which it is.
-    #[serde(flatten)]
-    pub criterion: Criterion,
-    /// `None` until both arms have been released on some day but the first, and the noise does not hide their rates.
-    pub reading: Option<Reading>,
-}
-
-/// A rate in the sum of the days on which both arms were released.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Reading {
-    /// By this rate alone.
-    pub verdict: Verdict,
-    /// How many days the sum has.
-    pub days: usize,
-    /// Whether the rate is a share, from 0 to 1.
-    pub is_share: bool,
-    /// In the control and in the candidate, as in that sum.
-    pub arms: [Interval; 2],
-    /// The candidate's less the control's. Its interval allows for being read every day.
-    pub difference: Interval,
-    /// What either arm's row lacks.
-    pub lacks: Vec<Lack>,
-    /// The sum's.
-    pub caveats: Vec<Caveat>,
-    /// The sum's.
-    pub headline: String,
-}
-
-/// A stage as of one day.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DayReport {
-    /// Its hours.
-    pub slots: Slots,
-    /// By all the days up to it.
-    pub verdict: Verdict,
-    /// Its own, in the control and in the candidate. `None` if they were withheld.
-    pub check_ins: [Option<i64>; 2],
-    /// For each rate, over all the days up to it.
-    pub differences: Vec<Option<Interval>>,
-}
-
-impl RolloutState {
-    /// Whether some phones run the candidate, or will.
-    pub fn is_live(self) -> bool {
-        matches!(self, Self::Scheduled | Self::Running)
-    }
-}
-
-impl RolloutReport {
-    pub(crate) fn of(name: String, state: RolloutState, stages: Vec<StageReport>) -> Self {
-        let has_aim = |it: &&StageReport| it.rates.first().is_some_and(|it| it.reading.is_some());
-        let deciding = stages.iter().find(|it| it.verdict().stops()).or(stages.iter().rfind(has_aim));
-        let verdict = deciding.map_or(Verdict::Undecided, StageReport::verdict);
-        Self { name, state, verdict, summary: words::summary(deciding), stages }
-    }
-
+impl VerifyingClient {
     /// The rollout of this `name`, judged again from verified releases. Its state and its list of stages stay the front's word.
-    pub async fn verified(self, name: &str, client: &VerifyingClient) -> Result<Self, Error> {
+    pub async fn rollout(&self, name: &str, report: RolloutReport) -> Result<RolloutReport, Error> {
         let mut jobs = Vec::new();
-        for StageReport { job, .. } in self.stages {
-            jobs.push(client.job(name, job).await?.job);
+        for StageReport { job, .. } in report.stages {
+            jobs.push(self.job(name, job).await?.job);
         }
         let mut stages = Vec::new();
         for (at, job) in jobs.iter().enumerate() {
             let (until, mut evidence) = (jobs.get(at + 1).map(|it| it.slots.start), Evidence::new());
             for (series, selection) in StageReport::sources(job, until) {
-                evidence.insert(series.clone(), client.reports(&series, selection).await?);
+                evidence.insert(series.clone(), self.reports(&series, selection).await?);
             }
             let stage = StageReport::of(job, until, &evidence);
             stages.push(stage.ok_or_else(|| refused("it comes with a job that is no stage of a rollout"))?);
@@ -172,18 +60,6 @@ impl RolloutReport {
         if stages.iter().any(|stage| stage.model != stages[0].model) {
             return Err(refused("it comes with a stage of another candidate"));
         }
-        Ok(Self::of(name.into(), self.state, stages))
+        Ok(RolloutReport::of(name.into(), report.state, stages))
     }
-}
-
-impl StageReport {
-    /// That of its last day.
-    pub fn verdict(&self) -> Verdict {
-        self.days.last().map_or(Verdict::Undecided, |it| it.verdict)
-    }
-}
-
-/// Those of `slots` that are before `until`.
-fn cut(slots: Slots, until: Option<Slot>) -> Slots {
-    Slots { end: until.map_or(slots.end, |it| it.clamp(slots.start, slots.end)), ..slots }
 }

@@ -253,7 +253,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn rc7_nodes_that_are_behind_the_ledger_cost_no_receipt_however_many_come_first() {
+    async fn nodes_that_are_behind_the_ledger_cost_no_receipt_however_many_come_first() {
         let fakes = Fake::group([Mood::Behind, Mood::Behind, Mood::Well]).await;
         eventually(async || {
             let dispatcher = dispatcher(&fakes);

@@ -138,6 +138,37 @@ async fn a_batch_is_hedged_once_its_node_has_lost_its_quorum() {
     assert_eq!(outcomes.await, [receipt(&upload(0))]);
 }
 
+/// As when the front's own line is full: every node takes as long, and far longer than the one answer that got through.
+#[tokio::test]
+async fn hedges_that_lose_the_race_soon_cease() {
+    const BATCHES: usize = 8;
+    eventually(async || {
+        let fakes = Fake::group([Mood::Slow; 2]).await;
+        let dispatcher = dispatcher(&fakes);
+        for _ in 0..BATCHES {
+            let now = Instant::now();
+            for node in &dispatcher.nodes {
+                let asked = node.timings().ask(now);
+                node.timings().answered(asked, now);
+                node.set(Health::Answering { asked: now, last: now });
+            }
+            dispatcher.send(vec![upload(1)]).await?;
+        }
+        (fakes.iter().map(Fake::batches).sum::<usize>() < 2 * BATCHES).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_hedge_that_wins_leaves_the_next_as_quick() {
+    let fakes = Fake::group([Mood::Frozen, Mood::Well]).await;
+    let dispatcher = eventually(async || {
+        let dispatcher = dispatcher(&fakes);
+        dispatcher.send(vec![upload(1)]).await.map(|_| dispatcher)
+    });
+    assert_eq!(dispatcher.await.caution.least_wait(Instant::now()), Duration::ZERO);
+}
+
 #[tokio::test]
 async fn an_answer_that_needed_no_commit_does_not_make_those_that_do_look_late() {
     let fakes = Fake::group([Mood::Distant]).await;

@@ -8,16 +8,17 @@ use std::{
 use axum::{Extension, Json, extract::State};
 use protocol::{Entry, Hash, ReleaseEntry, Slot, Slots};
 use query::alerts::LISTED_HOURS;
+use results::{Readings, ReleaseStanding, Watched, Watcher, charged, newest_notes};
 use transport::{Problem, StatusCode};
 
 use super::{
     Shared, compute,
-    releases::{charged, report},
+    releases::report,
     room::{Room, can_label_all, keep_largest},
     series::{Listed, Series},
-    teams::{Caller, newest},
+    teams::Caller,
 };
-use crate::api::{Readings, ReleaseStanding, Watched, Watcher, watched_names};
+use crate::api::watched_names;
 
 /// For so long after its end, the releases that measure who answered may still change a release's marks.
 const SETTLING_HOURS: u32 = 48;
@@ -39,7 +40,8 @@ pub(super) async fn list(
     Extension(caller): Extension<Caller>,
 ) -> Result<Json<Vec<Watched>>, Problem> {
     let all = shared.alerts().await?.into_iter();
-    shared.read(|catalog| Ok(Json(all.filter(|it| caller.may_read(&newest(catalog, &it.job))).collect())))
+    shared
+        .read(|catalog| Ok(Json(all.filter(|it| caller.may_read(&newest_notes(catalog, &it.job))).collect())))
 }
 
 impl Shared {

@@ -9,15 +9,15 @@ use axum::{
 };
 use http::header::CONTENT_TYPE;
 use protocol::CheckedJob;
+use results::{Export, ExportQuery, Format, ReleaseReport, ReleaseSummary, Selection, SumQuery, charged};
 use transport::Problem;
 
 use super::{
     Shared, compute,
-    releases::{charged, report, unfit},
+    releases::{report, unfit},
     room::Room,
     series::{Listed, Series},
 };
-use crate::api::{Export, ExportQuery, Format, ReleaseReport, ReleaseSummary, Selection, SumQuery};
 
 /// The file is made in memory. A single release may have more, if its [`Room`] allows.
 const MAX_ROWS: usize = 1_000_000;
@@ -30,7 +30,7 @@ pub(super) async fn export(
     let format: Format = format.parse().map_err(|why| Problem::not_found("unknown_format", why))?;
     let query = ExportQuery::parse(&query.unwrap_or_default())?;
     let selection = query.selection;
-    let begin = |jobs: &[Arc<CheckedJob>]| Export::new(jobs.iter().map(|it| &**it), query);
+    let begin = |jobs: &[Arc<CheckedJob>]| Ok(Export::new(jobs.iter().map(|it| &**it), query)?);
     let (export, not_out, room) =
         shared.fold(job, selection, begin, |export, job, report| export.add(job, report)).await?;
     let file = compute(move || Ok((export.finish(&not_out).ok_or_else(unfit)?.write(format), room))).await?.0;
@@ -131,7 +131,7 @@ fn select(series: &Series<'_>, selection: Selection) -> Result<(Vec<Arc<CheckedJ
     let jobs = series.listed_jobs().map(|logged| logged.job.clone());
     let jobs: Vec<_> = jobs.filter(|job| selection.suits(job)).collect();
     if jobs.is_empty() {
-        return Err(Selection::no_such_length(current));
+        return Err(crate::api::no_such_length(current));
     }
     Ok((jobs, series.releases(|job, slots| selection.includes(job, slots))))
 }

@@ -2,7 +2,7 @@
 
 use admission::{
     Amended, days_of,
-    pauses::{can_be_paused, paused_by},
+    pauses::{DEPLOYMENT, can_be_paused, paused_by},
 };
 use protocol::{CheckedJob, Job, Slots};
 use query::coverage;
@@ -13,11 +13,26 @@ use super::{create::Neighbours, teams::Caller};
 use crate::api::Pause;
 
 impl Neighbours {
-    /// Refuses a `job` that pauses any which `caller` could not retire.
+    /// Refuses a `job` that pauses any which `caller` could not retire. [`Self::check_pauses`] refuses an unknown name.
     pub(super) fn authorize_pauses(&self, job: &Job, caller: &Caller) -> Result<(), Problem> {
         paused_by(job)
             .iter()
-            .try_for_each(|name| caller.require_owner(name, &self.team_of(name).unwrap_or_default()))
+            .filter_map(|name| Some((name, self.team_of(name)?)))
+            .try_for_each(|(name, team)| caller.require_owner(name, &team))
+    }
+
+    /// Refuses a `job` that would pass for one of the deployment's own, which cannot be paused. One that is logged may renew.
+    pub(super) fn check_owner(&self, job: &Job) -> Result<(), Problem> {
+        let Notes { owner, renewal_of, .. } = Notes::of(job);
+        let is_renewed = |it: &Job| it.name == job.name && Notes::of(it).owner == DEPLOYMENT;
+        let renews_one = self.jobs.iter().any(|it| Some(it.id()) == renewal_of && is_renewed(it));
+        if owner != DEPLOYMENT || renews_one || coverage::is_measuring(job) {
+            return Ok(());
+        }
+        let detail = format!(
+            "the owner {DEPLOYMENT} is kept for the jobs that measure who answers; name another with the option `owner`"
+        );
+        Err(Problem::bad_request("bad_job", detail))
     }
 
     /// Refuses a `job` that pauses what cannot be paused.

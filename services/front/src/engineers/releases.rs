@@ -16,14 +16,16 @@ use endorsing::QuotedRelease;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger_client::{Visibility, given_up};
 use protocol::{
-    AttestedRelease, Catalog, CheckedJob, Domain, Endorsers, Hash, ReleaseEntry, ReleaseStatus, Slot, Slots,
-    coordinator, decode, encode,
+    AttestedRelease, Catalog, CheckedJob, Domain, Endorsers, Hash, ReleaseEntry, Slot, Slots, decode, encode,
+};
+use results::{
+    Context, Logged, PresentedSummary, ReleaseReport, ReleaseStanding, charged, label_rows, page_start,
+    summed_by,
 };
 use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
-use super::{Shared, compute, ledger_down, report::label_rows, room::Room, series::Listed};
-use crate::api::{Context, Logged, PresentedSummary, ReleaseReport, ReleaseStanding, page_start, summed_by};
+use super::{Shared, compute, ledger_down, room::Room, series::Listed};
 
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
@@ -235,22 +237,6 @@ impl Shared {
 fn all_who_signed(catalog: &Catalog) -> Endorsers {
     let keys = catalog.endorsements().values().map(|it| (it.endorser.0.to_string(), it.endorser));
     Endorsers { quorum: 2, keys: keys.collect() }
-}
-
-/// A charged release's entry, or else why there are no numbers.
-pub(super) fn charged(standing: ReleaseStatus) -> Result<ReleaseEntry, ReleaseStanding> {
-    match standing {
-        ReleaseStatus::Charged(entry) => Ok(entry),
-        ReleaseStatus::Open => Err(ReleaseStanding::Open),
-        // Only an offer that was logged by hand leaves no build that may read all the keys. The job only picks among those.
-        ReleaseStatus::Ready(keys) if coordinator(Hash::default(), keys[0].slots, &keys).is_none() => {
-            Err(ReleaseStanding::Lost)
-        }
-        ReleaseStatus::Ready(_) => Err(ReleaseStanding::Pending),
-        ReleaseStatus::Lost => Err(ReleaseStanding::Lost),
-        ReleaseStatus::NotCollected => Err(ReleaseStanding::NotCollected),
-        ReleaseStatus::Unaffordable => Err(ReleaseStanding::Unaffordable),
-    }
 }
 
 pub(super) fn unfit() -> Problem {

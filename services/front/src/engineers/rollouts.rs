@@ -20,6 +20,7 @@ use query::{
     verdict::Verdict,
 };
 use question::{Notes, Rollout, Stage};
+use results::{Evidence, ReleaseStanding, RolloutReport, RolloutState, StageReport};
 use transport::{Problem, StatusCode};
 
 use super::{
@@ -30,10 +31,7 @@ use super::{
     sql::as_new,
     teams::Caller,
 };
-use crate::api::{
-    Evidence, JobState, NewRollout, NextStage, Promotion, ReleaseStanding, RolloutReport, RolloutState,
-    StageReport,
-};
+use crate::api::{JobState, NewRollout, NextStage, Promotion};
 
 /// The latest rollout of one name.
 struct Logged {

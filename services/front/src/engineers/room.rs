@@ -5,13 +5,12 @@ use std::{cmp::Reverse, time::Duration};
 
 use protocol::{CheckedJob, Domain, Row};
 use question::Notes;
+use results::numbers_of;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::timeout,
 };
 use transport::Problem;
-
-use super::report::Columns;
 
 /// For one request: about a million rows of a few columns.
 const MAX_BYTES: usize = 1 << 30;
@@ -72,16 +71,6 @@ pub(super) fn keep_largest(job: &CheckedJob, domains: &[Domain], rows: &mut Vec<
     rows.truncate(kept);
     rows.sort_by_key(|row| row.cohort);
     before - kept
-}
-
-/// How many numbers a labelled row has, and the length of all their names.
-fn numbers_of(job: &CheckedJob) -> (usize, usize) {
-    let (columns, Notes { measures, derived, order, .. }) = (Columns::of(job), Notes::of(job));
-    let worked_out = derived.iter().map(|(name, _)| name).chain(order.iter().map(|it| &it.column));
-    let names = columns.names.iter().chain(measures.iter().map(|measure| &measure.name)).chain(worked_out);
-    // A class's total takes a third of the room of an estimate that is written out.
-    let of_classes = columns.classes().map_or(0, |it| it as usize * job.columns() / 3);
-    names.fold((of_classes, 0), |(count, bytes), name| (count + 1, bytes + name.len()))
 }
 
 /// What gives the length of a row's labels, or for a domain the most that it can be.

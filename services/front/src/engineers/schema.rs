@@ -7,11 +7,11 @@ use http::header::CONTENT_TYPE;
 use ledger_client::LedgerError;
 use protocol::{Hash, Job};
 use query::Schema;
+use results::{EarlierSchema, Schemas};
 use tokio::time::timeout;
 use transport::{Problem, StatusCode};
 
 use super::{Shared, compute, ledger_down};
-use crate::api::{EarlierSchema, Schemas};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 

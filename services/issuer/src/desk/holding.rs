@@ -112,6 +112,7 @@ impl Book {
                     bytes += entry.len() as u64 + ENTRY_OVERHEAD;
                     leader.machine.append(entry)?;
                 }
+                let _timer = (new.lines().len() > 0).then(|| self.commits.start());
                 if let Err(ending) = self.wait_for(leader, Leader::outcome).await {
                     return Ok(Some(ending));
                 }

@@ -2,82 +2,80 @@
 
 use std::{
     convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
-use anyhow::Result;
-use axum::{Router, body::Body, extract, routing::post};
-use protocol::encode;
-use tlog::Hash;
-use tokio::time::sleep;
-use transport::Problem;
+use tokio::{sync::watch, time::sleep};
 
-use super::{Name, Shelves, fetch_from};
+use super::{
+    remote::{fetch_from, names_at},
+    shelves::Shelves,
+};
 use crate::{
-    node::Node,
-    peers::{self, Peer},
+    election::{elector::Elector, succession::Succession},
+    peers::Peer,
 };
 
-const NAMES_PATH: &str = "/blob-names";
-const NAMES_TIMEOUT: Duration = Duration::from_secs(30);
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// The same until the first comparison, for which the proposer is not ready.
 const FIRST_COMPARE_AFTER: Duration = Duration::from_millis(50);
 const SCRUB_BYTES_PER_SECOND: u64 = 1 << 20;
 const SCRUB_PAUSE: Duration = Duration::from_secs(600);
 
-/// For peers: the names of all our blobs, unless theirs have the same digest.
-pub(super) fn routes() -> Router<Arc<Node>> {
-    let names = async |node: extract::State<Arc<Node>>, body: Body| {
-        let is_same = peers::request::<Hash>(body).await? == node.shelves.digest();
-        Ok::<_, Problem>(encode(&(!is_same).then(|| node.shelves.list().1)))
-    };
-    Router::new().route(NAMES_PATH, post(names))
+/// How far the copying has come since this proposer started.
+#[derive(Default)]
+pub(crate) struct Repair {
+    has_peers_blobs: AtomicBool,
+    has_all_blobs: AtomicBool,
+    problem: watch::Sender<Option<String>>,
 }
 
-/// The names of the peer's blobs, in order, unless they have this `digest`.
-pub(super) async fn names_at(peer: &Peer, digest: Hash) -> Result<Option<Vec<Name>>> {
-    // A connection that died with its machine fails only by its timeout, which must allow for a long list.
-    let ask = || peer.ask(NAMES_PATH, &digest, NAMES_TIMEOUT);
-    let again = async {
-        sleep(ASK_AGAIN_AFTER).await;
-        ask().await
-    };
-    tokio::select! {
-        names = ask() => names,
-        names = again => names,
+impl Repair {
+    /// Whether it has had the blobs of most proposers, and so may serve.
+    pub fn has_peers_blobs(&self) -> bool {
+        self.has_peers_blobs.load(Relaxed)
     }
-}
 
-/// Runs for as long as the proposer does.
-pub(crate) async fn keep_repairing(node: &Node) -> Infallible {
-    tokio::join!(keep_copying(node), keep_scrubbing(&node.shelves), crate::lost_blobs::keep_looking(node)).0
-}
-
-async fn keep_copying(node: &Node) -> Infallible {
-    while !node.standing().is_in_touch {
-        sleep(FIRST_COMPARE_AFTER).await;
+    /// Whether it has had those of all, so that another disk may be lost.
+    pub fn has_all_blobs(&self) -> bool {
+        self.has_all_blobs.load(Relaxed)
     }
-    loop {
-        _ = node.is_replaced.subscribe().wait_for(|is_replaced| !is_replaced).await;
-        let peers = node.heard_peers();
-        let (mut is_whole, mut problem) = (node.config.is_majority(1 + peers.len()), None);
-        // Our own disk may be an old copy, and among five so may a peer's.
-        let hears_all = peers.len() == node.peers.len();
-        for peer in peers {
-            let copied = tokio::select! {
-                copied = copy_from(peer, &node.shelves) => copied,
-                () = falls_silent(node, peer) => Ok(false),
-            };
-            is_whole &= copied == Ok(true);
-            problem = problem.or(copied.err().map(|error| format!("it cannot store blobs: {error}")));
+
+    /// Why it cannot copy them now, in words.
+    pub fn problem(&self) -> Option<String> {
+        self.problem.borrow().clone()
+    }
+
+    /// Runs for as long as the proposer does.
+    pub async fn keep_copying(
+        &self,
+        shelves: &Shelves,
+        elector: &Elector,
+        succession: &Succession,
+    ) -> Infallible {
+        while !elector.standing().is_in_touch {
+            sleep(FIRST_COMPARE_AFTER).await;
         }
-        node.has_peers_blobs.fetch_or(is_whole, Relaxed);
-        node.has_all_blobs.fetch_or(is_whole && hears_all, Relaxed);
-        node.blob_problem.send_replace(problem);
-        sleep(if node.has_all_blobs.load(Relaxed) { COMPARE_EVERY } else { COMPARE_EVERY / 4 }).await;
+        loop {
+            succession.until_in_place().await;
+            let peers = elector.heard_peers();
+            let (mut is_whole, mut problem) = (elector.is_majority(1 + peers.len()), None);
+            // Our own disk may be an old copy, and among five so may a peer's.
+            let hears_all = peers.len() == elector.peers.len();
+            for peer in peers {
+                let copied = tokio::select! {
+                    copied = copy_from(peer, shelves) => copied,
+                    () = falls_silent(elector, peer) => Ok(false),
+                };
+                is_whole &= copied == Ok(true);
+                problem = problem.or(copied.err().map(|error| format!("it cannot store blobs: {error}")));
+            }
+            self.has_peers_blobs.fetch_or(is_whole, Relaxed);
+            self.has_all_blobs.fetch_or(is_whole && hears_all, Relaxed);
+            self.problem.send_replace(problem);
+            sleep(if self.has_all_blobs.load(Relaxed) { COMPARE_EVERY } else { COMPARE_EVERY / 4 }).await;
+        }
     }
 }
 
@@ -96,13 +94,13 @@ async fn copy_from(peer: &Peer, shelves: &Shelves) -> Result<bool, store::Error>
     Ok(is_whole)
 }
 
-async fn falls_silent(node: &Node, peer: &Peer) {
-    while node.heard_peers().iter().any(|heard| heard.rank == peer.rank) {
+async fn falls_silent(elector: &Elector, peer: &Peer) {
+    while elector.heard_peers().iter().any(|heard| heard.rank == peer.rank) {
         sleep(COMPARE_EVERY).await;
     }
 }
 
-async fn keep_scrubbing(shelves: &Shelves) {
+pub(crate) async fn keep_scrubbing(shelves: &Shelves) {
     loop {
         sleep(SCRUB_PAUSE).await;
         for name in shelves.list().1 {

@@ -12,8 +12,10 @@ use protocol::encode;
 use store::{Error, Store};
 use tlog::Hash;
 
-use super::Name;
 use crate::Config;
+
+/// A blob's shelf and hash.
+pub(crate) type Name = (Visibility, Hash);
 
 pub(super) const ALL: [Visibility; 2] = [Visibility::Public, Visibility::Private];
 

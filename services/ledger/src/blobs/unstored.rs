@@ -1,22 +1,30 @@
 //! Which charged releases have no numbers in the blob store. Every node and front asks that every few seconds.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
 
 use ledger_client::Visibility::Private;
 use protocol::{Entry, decode};
 use tlog::Hash;
 use transport::Problem;
 
-use super::{Shelves, absent_among, names_at_peers};
+use super::{shelves::Shelves, store::BlobStore};
 use crate::{
-    node::Node,
-    server::{in_background, unavailable},
-    state::State,
+    errors::{in_background, unavailable},
+    log::{local::LocalLog, state::State},
 };
+
+pub(crate) struct Unstored {
+    log: Arc<LocalLog>,
+    store: Arc<BlobStore>,
+    lacked: Mutex<Lacked>,
+}
 
 /// The charged numbers that our own shelves lack, as of some of the log.
 #[derive(Default)]
-pub(crate) struct Lacked {
+struct Lacked {
     numbers: BTreeSet<Hash>,
     /// How many entries they follow from.
     read: u64,
@@ -24,24 +32,30 @@ pub(crate) struct Lacked {
     basis: (Option<Hash>, u64),
 }
 
-/// As [`absent_among`] all the charged numbers. While the proposers have the same blobs, it looks only at the newest releases.
-pub(crate) async fn unstored_releases(node: &Arc<Node>) -> Result<Vec<Hash>, Problem> {
-    let (digest, reader) = (node.shelves.digest(), node.clone());
-    let update = move || {
-        let mut lacked = reader.lacked.lock().expect("no holder panics");
-        reader.read(|state| lacked.update(state, &reader.shelves))
-    };
-    let lacked = in_background(update).await?.map_err(unavailable)?;
-    // A blob that has come meanwhile may be on our disk alone.
-    if node.shelves.digest() == digest {
-        let theirs = names_at_peers(node, digest).await?;
-        if theirs.iter().all(Option::is_none) && node.config.is_majority(1 + theirs.len()) {
-            return Ok(lacked);
-        }
+impl Unstored {
+    pub fn new(log: Arc<LocalLog>, store: Arc<BlobStore>) -> Self {
+        Self { log, store, lacked: Mutex::default() }
     }
-    let reader = node.clone();
-    let charged = in_background(move || reader.read(charged)).await?.map_err(unavailable)?;
-    absent_among(node, Private, charged).await
+
+    /// As [`BlobStore::absent_among`] all the charged numbers. While the proposers have the same blobs, it looks only at the newest releases.
+    pub async fn releases(self: &Arc<Self>) -> Result<Vec<Hash>, Problem> {
+        let (digest, reader) = (self.store.shelves.digest(), self.clone());
+        let update = move || {
+            let mut lacked = reader.lacked.lock().expect("no holder panics");
+            reader.log.read(|state| lacked.update(state, &reader.store.shelves))
+        };
+        let lacked = in_background(update).await?.map_err(unavailable)?;
+        // A blob that has come meanwhile may be on our disk alone.
+        if self.store.shelves.digest() == digest {
+            let theirs = self.store.names_at_peers(digest).await?;
+            if theirs.iter().all(Option::is_none) && self.store.elector.is_majority(1 + theirs.len()) {
+                return Ok(lacked);
+            }
+        }
+        let reader = self.clone();
+        let charged = in_background(move || reader.log.read(charged)).await?.map_err(unavailable)?;
+        self.store.absent_among(Private, charged).await
+    }
 }
 
 fn charged(state: &State) -> Vec<Hash> {

@@ -39,7 +39,7 @@ async fn lead(cluster: &Cluster) -> u64 {
 }
 
 #[tokio::test]
-async fn lg12_two_fast_witnesses_do_not_move_time_while_a_third_restarts() {
+async fn two_fast_witnesses_do_not_move_time_while_a_third_restarts() {
     let mut cluster = with_own_clocks(2, 0).await;
     set_wrong_clock(&cluster, START + 19 * 60);
     assert!(lead(&cluster).await < 600);
@@ -51,7 +51,7 @@ async fn lg12_two_fast_witnesses_do_not_move_time_while_a_third_restarts() {
 }
 
 #[tokio::test]
-async fn kd27_two_witnesses_and_the_leader_do_not_move_time_against_the_other_four_clocks() {
+async fn two_witnesses_and_the_leader_do_not_move_time_against_the_other_four_clocks() {
     let cluster = with_own_clocks(2, 1).await;
     set_wrong_clock(&cluster, START + 8 * 3600);
     assert!(lead(&cluster).await < 600);
@@ -66,7 +66,7 @@ async fn known_issue_jo5_time_stays_right_though_most_clocks_are_hours_ahead() {
 }
 
 #[tokio::test]
-async fn lg9_one_peer_with_a_right_clock_lets_a_slow_leader_go_on_after_an_outage() {
+async fn one_peer_with_a_right_clock_lets_a_slow_leader_go_on_after_an_outage() {
     let mut cluster = with_own_clocks(0, 1).await;
     cluster.replicas = Default::default();
     cluster.set_clock(START + 3600, 1.0);

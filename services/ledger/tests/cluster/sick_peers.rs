@@ -79,7 +79,7 @@ async fn a_machine_that_was_replaced_stands_down_and_says_so() {
 }
 
 #[tokio::test]
-async fn op8_a_follower_that_was_replaced_joins_no_majority() {
+async fn a_follower_that_was_replaced_joins_no_majority() {
     a_replaced_machine_stands_down(1).await;
 }
 

@@ -59,7 +59,7 @@ async fn with_one_proposer() -> (Cluster, watch::Sender<Duration>) {
 }
 
 #[tokio::test]
-async fn rc12_a_leader_on_a_slow_line_passes_the_lead_to_a_nearer_proposer() {
+async fn a_leader_on_a_slow_line_passes_the_lead_to_a_nearer_proposer() {
     let (mut cluster, delay) = with_one_proposer().await;
     (1..3).for_each(|n| cluster.start_replica(n));
     cluster.leader().await;
@@ -73,7 +73,7 @@ async fn rc12_a_leader_on_a_slow_line_passes_the_lead_to_a_nearer_proposer() {
 }
 
 #[tokio::test]
-async fn lg2_entries_are_witnessed_though_a_round_trip_to_the_keepers_takes_three_seconds() {
+async fn entries_are_witnessed_though_a_round_trip_to_the_keepers_takes_three_seconds() {
     let (cluster, delay) = with_one_proposer().await;
     delay.send_replace(Duration::from_secs(3));
     let operator = cluster.ledger().for_operator();
@@ -84,7 +84,7 @@ async fn lg2_entries_are_witnessed_though_a_round_trip_to_the_keepers_takes_thre
 
 /// It must do so after ten seconds, and not after the seventy that far keepers are allowed.
 #[tokio::test]
-async fn nd80_a_proposer_that_can_call_nobody_gives_way_soon() {
+async fn a_proposer_that_can_call_nobody_gives_way_soon() {
     let mut cluster = Cluster::new().started();
     cluster.append(&entries([0])).await;
     cluster.replicas.fill_with(|| None);
@@ -101,7 +101,7 @@ async fn nd80_a_proposer_that_can_call_nobody_gives_way_soon() {
 }
 
 #[tokio::test]
-async fn ap83_a_blob_is_stored_over_a_line_of_100_kb_a_second() {
+async fn a_blob_is_stored_over_a_line_of_100_kb_a_second() {
     let (mut cluster, listener) = (Cluster::new(), transport::listen("127.0.0.1:0").await.unwrap());
     (0..4).for_each(|n| cluster.start_witness(n));
     (0..3).for_each(|n| cluster.start_replica(n));
@@ -130,7 +130,7 @@ async fn ap83_a_blob_is_stored_over_a_line_of_100_kb_a_second() {
 }
 
 #[tokio::test]
-async fn kd26_the_ledger_connects_and_logs_entries_with_its_witnesses_700_ms_away() {
+async fn the_ledger_connects_and_logs_entries_with_its_witnesses_700_ms_away() {
     let (mut cluster, delay) = with_one_proposer().await;
     delay.send_replace(Duration::from_millis(700));
     // So every connection is made anew over the slow lines.

@@ -8,12 +8,13 @@ use std::{
 use aggregator::api::SealingKeyId;
 use bytes::Bytes;
 use enclave_host::{Checkpoint, ShardState};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream::FuturesOrdered};
 use protocol::{GroupId, Hash, PublicKey, Slot, decode, encode};
 
 use super::{
     files::{Kind, Label, Part, Root, RootName},
     lock,
+    pace::Pace,
     stores::Stores,
     turns::Turn,
 };
@@ -24,7 +25,7 @@ use crate::{
 
 /// A state has a mutable part for each job and window. They are packed, since each file costs a sync.
 const PIECE_BYTES: usize = 8 << 20;
-/// Files that are read or written side by side.
+/// Files that are written side by side, while there are cores to spare.
 const AT_ONCE: usize = 4;
 /// Only a [check](super::losses::check) concludes anything from this.
 pub(super) const GONE: &str = "no store has the checkpoint that it needs";
@@ -36,6 +37,7 @@ pub(super) struct NewCheckpoint<'a> {
     pub slot: Slot,
     secret: SealingKeyId,
     pub is_unordered: bool,
+    pub pace: Pace,
     /// Those that are on a quorum, by the enclave's names.
     chunks: BTreeMap<Hash, Part>,
 }
@@ -62,12 +64,21 @@ pub(super) async fn load(stores: Stores<'_>, build: &Arc<Build>, root: &Root) ->
 }
 
 /// Shows that state the day's ids, so that it can count.
-pub(super) async fn index(stores: Stores<'_>, state: &ShardState, root: &Root) -> Result<(), Setback> {
-    let index = |part: Part| async move {
-        let Kind::Ids(name) = part.kind else { return Ok(()) };
-        Ok(state.index(name, fetch(stores, root, part).await?).await?)
-    };
-    stream::iter(root.parts.clone()).map(index).buffer_unordered(AT_ONCE).try_collect().await
+pub(super) async fn index(
+    stores: Stores<'_>,
+    state: &ShardState,
+    root: &Root,
+    pace: &mut Pace,
+) -> Result<(), Setback> {
+    // One at a time, since a day's take only seconds, and the pace is not known yet.
+    for part in &root.parts {
+        let Kind::Ids(name) = part.kind else { continue };
+        let sealed = fetch(stores, root, *part).await?;
+        pace.rest(sealed.len()).await;
+        state.index(name, sealed).await?;
+        pace.rest(0).await;
+    }
+    Ok(())
 }
 
 async fn fetch(stores: Stores<'_>, root: &Root, part: Part) -> Result<Bytes, Setback> {
@@ -81,10 +92,19 @@ impl<'a> NewCheckpoint<'a> {
         slot: Slot,
         secret: SealingKeyId,
         previous: Option<&Root>,
+        pace: Pace,
     ) -> Self {
         let parts = previous.iter().flat_map(|root| &root.parts);
         let chunks = parts.filter_map(|part| Some((part.kind.chunk()?, *part))).collect();
-        Self { turn, shard, slot, secret, chunks, is_unordered: previous.is_some_and(|it| it.is_unordered) }
+        Self {
+            turn,
+            shard,
+            slot,
+            secret,
+            chunks,
+            pace,
+            is_unordered: previous.is_some_and(|it| it.is_unordered),
+        }
     }
 
     /// Stores the chunks that `state` has filled so far, so that a large slot need not fit in the enclave's memory.
@@ -153,11 +173,20 @@ impl<'a> NewCheckpoint<'a> {
         self.turn.stores().get(self.shard, &name).await.ok()?
     }
 
-    async fn store(&self, files: Vec<(Kind, Bytes)>) -> Vec<Part> {
+    async fn store(&mut self, files: Vec<(Kind, Bytes)>) -> Vec<Part> {
         let Self { turn, shard, slot, .. } = *self;
-        let put = |(kind, bytes)| async move {
-            Part { slot, kind, hash: turn.put(shard, Label::Part { shard, slot, kind }, bytes).await }
+        let put = |(kind, bytes): (Kind, Bytes)| async move {
+            let (label, length) = (Label::Part { shard, slot, kind }, bytes.len());
+            (Part { slot, kind, hash: turn.put(shard, label, bytes).await }, length)
         };
-        stream::iter(files).map(put).buffered(AT_ONCE).collect().await
+        let (mut files, mut puts, mut parts) = (files.into_iter(), FuturesOrdered::new(), Vec::new());
+        self.pace.rest(0).await;
+        loop {
+            let room = self.pace.at_once(AT_ONCE).saturating_sub(puts.len());
+            puts.extend(files.by_ref().take(room).map(put));
+            let Some((part, length)) = puts.next().await else { return parts };
+            parts.push(part);
+            self.pace.rest(length).await;
+        }
     }
 }

@@ -80,16 +80,17 @@ impl Counter {
         let free = self.free_bytes.load(Relaxed);
         metrics.gauge("store_free_bytes", "Free space on the store's disk.", free);
         metrics.gauge("disk_full", "1 while its store takes no new batches.", (free < reserve_bytes).into());
-        metrics.describe("repairs_total", "counter", "Batches and files that it copied from its triple.");
-        metrics.sample("repairs_total", self.copies.load(Relaxed));
-        metrics.describe(
-            "counted_early_total",
-            "counter",
-            "Uploads that it counted before their slots were finished.",
+        metrics.counter(
+            "repairs_total",
+            "Batches and files that it copied from its triple.",
+            self.copies.load(Relaxed),
         );
-        metrics.sample("counted_early_total", self.counted_early.load(Relaxed));
+        metrics.counter(
+            "counted_early_total",
+            "Uploads that it counted before their slots were finished.",
+            self.counted_early.load(Relaxed),
+        );
         let help = "Uploads that its counts left out, since another with their token had counted that day.";
-        metrics.describe("second_uploads_total", "counter", help);
-        metrics.sample("second_uploads_total", self.second_uploads.total());
+        metrics.counter("second_uploads_total", help, self.second_uploads.total());
     }
 }

@@ -13,6 +13,7 @@ use super::{
     checkpoints::{self, GONE, NewCheckpoint},
     count::Uncountable,
     files::pages,
+    pace::Pace,
     turns::Turn,
 };
 use crate::{keys::Build, node::Setback};
@@ -51,15 +52,16 @@ impl<'a> Tally<'a> {
             Some(name) => Some(checkpoints::root(turn.stores(), name).await?.ok_or(GONE)?),
             None => None,
         };
+        let mut pace = Pace::new(turn.node.store.clone());
         let state = match &root {
             Some(root) => {
                 let state = checkpoints::load(turn.stores(), build, root).await?;
-                checkpoints::index(turn.stores(), &state, root).await?;
+                checkpoints::index(turn.stores(), &state, root, &mut pace).await?;
                 state
             }
             None => ShardState::empty(&build.enclave).await?,
         };
-        let mut checkpoint = NewCheckpoint::new(turn, count.shard, count.slot, secret, root.as_deref());
+        let mut checkpoint = NewCheckpoint::new(turn, count.shard, count.slot, secret, root.as_deref(), pace);
         checkpoint.is_unordered |= count.passes_over;
         Ok(Self {
             turn,
@@ -88,7 +90,8 @@ impl<'a> Tally<'a> {
 
     /// Gives the enclave the sections that wait to fill a request.
     pub async fn count_waiting(&mut self) -> Result<(), Setback> {
-        self.unspilled_bytes += std::mem::take(&mut self.waiting_bytes);
+        let bytes = std::mem::take(&mut self.waiting_bytes);
+        self.unspilled_bytes += bytes;
         let waiting = std::mem::take(&mut self.waiting);
         for sections in Vec::from_iter(waiting.chunk_by(|a, b| a.header.key == b.header.key)) {
             let sealed = sections.iter().map(|it| (it.header, it.sealed.clone())).collect();
@@ -104,6 +107,7 @@ impl<'a> Tally<'a> {
             *self.first_uses.entry(sections[0].header.key).or_default() += uses.first;
             self.digests.extend(sections.iter().flat_map(|it| &it.digests));
         }
+        self.checkpoint.pace.rest(bytes).await;
         Ok(())
     }
 
@@ -130,6 +134,7 @@ impl<'a> Tally<'a> {
     ) -> Result<(Hash, BTreeMap<PublicKey, u64>, u64), Setback> {
         self.count_waiting().await?;
         let pages = spawn_blocking(move || pages(self.digests)).await?;
+        self.checkpoint.pace.rest(0).await;
         let distinct = pages.iter().map(|(_, page)| (page.len() / size_of::<Digest>()) as u64).sum();
         Ok((self.checkpoint.finish(&self.state, keys, pages).await?, self.first_uses, distinct))
     }

@@ -18,7 +18,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, Slot};
 use segment::NodeId;
 use tokio::{
-    task::JoinHandle,
+    task::{JoinHandle, spawn_blocking},
     time::{Instant, sleep, timeout_at},
 };
 
@@ -49,6 +49,8 @@ const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(90);
 /// A task that is done stays on the agenda until this node's log shows that.
 const REPEAT_AFTER: Duration = Duration::from_secs(10);
+/// To hash more on the host's only thread would hold up receipts.
+const QUICKLY_HASHED_BYTES: usize = 512 << 10;
 
 /// The tasks in hand by id, and when each ended that this node was lately working on.
 #[derive(Default)]
@@ -175,7 +177,7 @@ impl Turn {
     /// Puts a file on a quorum, however long that takes, and returns its hash. To begin the task again would seal other
     /// bytes, and fill the stores that do answer.
     pub async fn put(&self, shard: GroupId, label: Label, bytes: Bytes) -> Hash {
-        let name = label.with_hash(Hash::of(&bytes));
+        let name = label.with_hash(hash_of(bytes.clone()).await);
         let mut has_failed = false;
         while let Err(why) = self.stores().put(shard, &name, &bytes).await {
             has_failed = true;
@@ -398,4 +400,11 @@ impl Turn {
         };
         format!("it cannot {work} yet: {why}")
     }
+}
+
+async fn hash_of(bytes: Bytes) -> Hash {
+    if bytes.len() <= QUICKLY_HASHED_BYTES {
+        return Hash::of(&bytes);
+    }
+    spawn_blocking(move || Hash::of(&bytes)).await.expect("hashing does not panic")
 }

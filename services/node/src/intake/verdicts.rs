@@ -109,7 +109,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn rc10_a_retry_gets_its_verdict_though_every_lookup_outlasts_its_round() {
+    async fn a_retry_gets_its_verdict_though_every_lookup_outlasts_its_round() {
         let (lookups, digests) = (Arc::<Lookups>::default(), [1, 2].map(|it| Digest([it; 16])));
         let far = || async {
             sleep(4 * PATIENCE).await;

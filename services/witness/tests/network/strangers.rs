@@ -3,12 +3,7 @@
 use std::time::Duration;
 
 use tlog::AddCheckpoint;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    task::JoinSet,
-    time::timeout,
-};
+use tokio::{task::JoinSet, time::timeout};
 use transport::Method;
 
 use crate::{
@@ -31,16 +26,23 @@ fn a_witness_cosigns_again_after_a_burst_of_probes_and_replays() {
     let runtime = runtime.unwrap();
     let outcome = runtime.block_on(async {
         let (rig, body) = (Rig::at(&Branch::main(), 5).await, renewal(5));
-        let head = format!("POST /add-checkpoint HTTP/1.1\r\nHost: w\r\nContent-Length: {}", body.len());
-        let get = |path| format!("GET {path} HTTP/1.1\r\nHost: w\r\n\r\n");
-        let requests = [format!("{head}\r\n\r\n{body}"), get("/readyz"), get("/metrics")];
+        let requests = [
+            (Method::POST, "/add-checkpoint", body),
+            (Method::GET, "/readyz", String::new()),
+            (Method::GET, "/metrics", String::new()),
+        ];
+        // A burst that is turned away at the door would show nothing.
+        for (method, path, body) in &requests[..2] {
+            assert_ne!(rig.raw(0, method.clone(), path, body).await.status, transport::StatusCode::NOT_FOUND);
+        }
         let mut burst = JoinSet::new();
-        for request in requests.iter().cycle().take(150) {
-            let (mut link, all) = (TcpStream::connect(address(&rig)).await.unwrap(), request.repeat(20));
-            burst.spawn(async move {
-                link.write_all(all.as_bytes()).await.unwrap();
-                _ = timeout(Duration::from_secs(2), link.read_to_end(&mut Vec::new())).await;
-            });
+        for (method, path, body) in requests.into_iter().cycle().take(150) {
+            let (client, address) = (crate::rig::client_of(0), address(&rig));
+            burst.spawn(timeout(Duration::from_secs(2), async move {
+                for _ in 0..20 {
+                    _ = client.call(method.clone(), &address, path, body.clone().into(), DEADLINE).await;
+                }
+            }));
         }
         burst.join_all().await;
         timeout(DEADLINE / 4, rig.cosign_eventually(0, &Branch::main(), 6)).await

@@ -144,7 +144,7 @@ impl<'a> Cells<'a> {
                 let integer =
                     self.notation.integer(text, |it| (from..=to).contains(&it)).with_context(cell)?;
                 let integer = integer
-                    .with_context(|| format!("{}, and must be an integer from {from} to {to}", cell()))?;
+                    .with_context(|| format!("{}, and must be an integer from {from} to {to}; a trial takes none beyond the range, though phones keep them", cell()))?;
                 Ok(Some(Value::Integer(integer)))
             }
         }

@@ -103,6 +103,11 @@ impl Gateway {
         self.state().entries.iter().filter_map(release).filter(|it| seen.insert((it.job, it.slots))).collect()
     }
 
+    /// How many sets of numbers its nodes have drawn and tried to log, for all releases together.
+    pub fn draws(&self) -> usize {
+        self.state().entries.iter().filter(|entry| matches!(entry, Entry::Release(_))).count()
+    }
+
     /// Waits for the first of [`Self::drafts`].
     pub fn draft(&self) -> ReleaseEntry {
         find("a release entry", || self.drafts().first().copied())

@@ -154,12 +154,18 @@ impl Group {
         self.replicas[0].deliver(batch)
     }
 
-    /// Delivers `batch`, all of which must get `verdict`.
+    /// Delivers `batch`, all of which must get `verdict`. Until then, an upload may only be told to come again.
     #[track_caller]
     pub fn expect(&self, batch: &[Bytes], verdict: Verdict) {
         let code = |outcome| if let Outcome::Receipt([code, ..]) = outcome { Some(code) } else { None };
-        let codes: Vec<_> = self.deliver_known(batch).into_iter().map(code).collect();
-        assert_eq!(codes, vec![Some(verdict as u8); batch.len()], "all should be {verdict:?}");
+        persist("a verdict for each upload", || {
+            let mut decided = self.replicas[0].outcomes_of(batch)?;
+            decided.retain(|outcome| !is_undecided(outcome));
+            let codes = Vec::from_iter(decided.into_iter().map(code));
+            assert_eq!(codes, vec![Some(verdict as u8); codes.len()], "all should be {verdict:?}");
+            ensure!(codes.len() == batch.len(), "only {} have one", codes.len());
+            Ok(())
+        });
     }
 
     #[track_caller]
@@ -280,7 +286,7 @@ impl Replica {
     }
 
     pub fn try_deliver(&self, batch: &[Bytes]) -> Result<Vec<Outcome>> {
-        let outcomes: Vec<_> = decode(&self.call(Method::POST, UPLOADS_PATH, encode(&batch.to_vec()))?)?;
+        let outcomes = self.outcomes_of(batch)?;
         ensure!(!outcomes.contains(&Outcome::Retry), "it cannot decide");
         Ok(outcomes)
     }
@@ -295,9 +301,18 @@ impl Replica {
         })
     }
 
-    /// Whether it says nothing that would take opening `batch`.
+    /// Whether it says nothing that would take opening `batch`, or a damaged copy of that. It must also say that it gives no
+    /// receipts, since a node that has merely not read the offer yet answers in the same way.
     pub fn leaves_unopened(&self, batch: &[Bytes]) -> bool {
-        self.try_deliver(batch).unwrap_or_default().iter().all(|outcome| *outcome == Outcome::Unknown)
+        let damaged = |upload: &Bytes| {
+            let (last, rest) = upload.split_last().unwrap();
+            Bytes::from([rest, &[last ^ 1]].concat())
+        };
+        let mut answers = [batch.to_vec(), batch.iter().map(damaged).collect()]
+            .into_iter()
+            .flat_map(|it| self.outcomes_of(&it));
+        answers.all(|outcomes| outcomes.iter().all(is_undecided))
+            && self.wait_for("its status", |_| true)["gives_receipts"] == false
     }
 
     /// The group's key for `request`, as this replica's chip quotes it.
@@ -309,9 +324,17 @@ impl Replica {
         Ok(decode(&self.call(Method::POST, KEYS_PATH, encode(request))?).unwrap())
     }
 
+    fn outcomes_of(&self, batch: &[Bytes]) -> Result<Vec<Outcome>> {
+        Ok(decode(&self.call(Method::POST, UPLOADS_PATH, encode(&batch.to_vec()))?)?)
+    }
+
     fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes> {
         Ok(wait(self.client.call(method, &self.address(Service::Main), path, body.into(), TIMEOUT))?
             .ok()?
             .body)
     }
+}
+
+fn is_undecided(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Unknown | Outcome::Retry)
 }

@@ -99,7 +99,7 @@ async fn a_witness_that_can_keep_no_copy_is_blamed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lg4_a_flipped_bit_in_any_copy_is_mended_before_the_copy_is_needed() {
+async fn a_flipped_bit_in_any_copy_is_mended_before_the_copy_is_needed() {
     let (office, _) = Office::with_a_chunk().await;
     // So that no snapshot happens to replace its own file.
     office.chunk_every(u64::MAX);

@@ -38,6 +38,10 @@ impl Office {
 
     /// Once that is settled, and the standby has heard of every keeper.
     async fn holder_and_standby(&self) -> [&Process; 2] {
+        self.holder_and_standby_that_counts(4).await
+    }
+
+    async fn holder_and_standby_that_counts(&self, keepers: usize) -> [&Process; 2] {
         let [one, two] = ["issuer-1", "issuer-2"].map(|name| self.cluster.process(name).unwrap());
         until(async || {
             for issuer in [one, two] {
@@ -47,7 +51,7 @@ impl Office {
             let pair = if holds(one).await { [one, two] } else { [two, one] };
             let counts_all = metrics_of(self.cluster.deployment(), pair[1])
                 .await?
-                .contains("tally_issuer_standby_keepers 4");
+                .contains(&format!("tally_issuer_standby_keepers {keepers}"));
             (counts_all && holds(pair[0]).await).then_some(pair)
         })
         .await
@@ -181,12 +185,12 @@ async fn an_issuer_misses_a_token_that_the_keepers_forget(absent_one_held: bool,
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn k8n_a_standby_waits_for_the_holder_if_the_keepers_are_wiped() {
+async fn a_standby_waits_for_the_holder_if_the_keepers_are_wiped() {
     an_issuer_misses_a_token_that_the_keepers_forget(false, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn k8n_a_holder_that_thaws_waits_for_its_successor_if_the_keepers_are_restored() {
+async fn a_holder_that_thaws_waits_for_its_successor_if_the_keepers_are_restored() {
     an_issuer_misses_a_token_that_the_keepers_forget(true, false).await;
 }
 
@@ -233,6 +237,42 @@ async fn tokens_go_on_without_the_holders_region_though_another_keeper_restarts_
     for account in ["zoe", "ann", "eve", "max"] {
         assert_eq!(office.ask_at(holder, account, DAY, &second).await.err(), Some(409), "a second token");
     }
+}
+
+/// One keeper has been down since before either issuer started, so the standby has never heard of it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_that_counts_only_three_keepers_takes_over_with_those_and_with_no_others() {
+    let mut links = Links::default();
+    let (office, [first, second]) = Office::open_with_standby(&mut links, u64::MAX).await;
+    let (issuers, keepers) = (office.holder_and_standby().await, office.keepers());
+    keepers[3].kill();
+    issuers.iter().for_each(|issuer| issuer.kill());
+    issuers.iter().for_each(|issuer| issuer.start().unwrap());
+    let [holder, standby] = office.holder_and_standby_that_counts(3).await;
+    office.ask_at(holder, "zoe", DAY, &first).await.unwrap();
+    holder.kill();
+    assert_eq!(office.ask_at(standby, "zoe", DAY, &second).await.err(), Some(409), "a second token");
+    assert!(office.ask_at(standby, "ann", DAY, &first).await.is_ok());
+
+    // Now the standby misses a token, which two of its three keepers forget and the fourth never had.
+    holder.start().unwrap();
+    let [holder, standby] = office.holder_and_standby_that_counts(3).await;
+    standby.pause();
+    let backups = [keepers[0], keepers[1]].map(Backup::of);
+    let signature = office.ask_at(holder, "eve", DAY, &first).await.unwrap();
+    [holder, keepers[2]].iter().for_each(|node| node.kill());
+    backups.iter().for_each(Backup::restore);
+    [0, 1, 3].into_iter().for_each(|seat| keepers[seat].start().unwrap());
+    standby.resume();
+    let credential = office.cluster.deployment().credential("eve").unwrap();
+    // Each waits for longer than a standby does before it takes over.
+    for _ in 0..3 {
+        let answer = office.post_at(standby, credential.clone(), DAY, second.clone()).await;
+        assert!(matches!(answer, Err(0 | 503)), "a second token");
+    }
+    office.cluster.start_all().unwrap();
+    assert_eq!(office.ask_at(standby, "eve", DAY, &second).await.err(), Some(409), "a second token");
+    assert_eq!(office.ask_at(standby, "eve", DAY, &first).await, Ok(signature));
 }
 
 #[tokio::test(flavor = "multi_thread")]

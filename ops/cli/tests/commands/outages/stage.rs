@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use deployment::{Binaries, Cluster, Link, Options, Process, Role, Shape, Topology, init};
+use deployment::{Cluster, Link, Options, Process, Role, Shape, Topology};
 use fleet::Links;
 use platform::{ClockPlan, real_ms};
 use tokio::{
@@ -25,7 +25,7 @@ use crate::{
     newcomers::Newcomers,
     prometheus::Prometheus,
     running::{open, persist},
-    site::{Site, TALLY},
+    site::Site,
 };
 
 /// Each stream brings a new phone about four times a second.
@@ -67,14 +67,14 @@ impl Stage {
             Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address());
         let options =
             Options { clock_plan: Some(clocks[0].clone()), dial: Some(&mut dial), ..Options::default() };
-        let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+        let deployment = site.init(&topology, options);
         for witness in ["witness-1", "witness-2", "witness-3"] {
             let path = deployment.machine(witness).config(Role::Witness);
             fs::write(&path, fs::read_to_string(&path).unwrap().replace("clock.json", WITNESSES_CLOCK))
                 .unwrap();
         }
 
-        let cluster = Cluster::new(deployment, Binaries::beside(TALLY)).unwrap();
+        let cluster = site.cluster();
         if small_disks {
             cluster
                 .with_role(Role::Witness)

@@ -8,7 +8,7 @@ use std::{
 };
 
 use axum::routing::get;
-use deployment::{Binaries, Cluster, Process, Role, Service, read_toml};
+use deployment::{Cluster, Process, Role, Service, read_toml};
 use platform::{FencingToken, IssuanceLog, RegisterName};
 use protocol::Day;
 use transport::Method;
@@ -16,7 +16,7 @@ use transport::Method;
 use super::fixture::{Fixture, with_archive};
 use crate::{
     issuing::lines_of,
-    site::{PATIENCE, TALLY, eventually},
+    site::{PATIENCE, eventually},
 };
 
 type Lines = BTreeMap<Day, BTreeSet<[u8; 14]>>;
@@ -29,7 +29,7 @@ fn old_files(node: &Process) -> IssuanceLog {
 
 /// Returns the old issuer's lines, and takes them from all but the last `holders` of that role.
 fn leave_lines_with(old: &Fixture, role: Role, holders: usize) -> (Cluster, Lines) {
-    let cluster = Cluster::new(old.site.deployment(), Binaries::beside(TALLY)).unwrap();
+    let cluster = old.site.cluster();
     assert_eq!(cluster.deployment().give_issuers_a_register().unwrap(), ["issuer-1"]);
     let (files, mut lines) = (old_files(cluster.process("issuer-1").unwrap()), Lines::new());
     for name in files.lengths().into_keys() {

@@ -1,6 +1,6 @@
 //! A deployment from a release without TLS refuses plain text at once, and every token that travelled so once its tokens are rotated.
 
-use deployment::{Binaries, Cluster, Role, Service, read_toml};
+use deployment::{Role, Service, read_toml};
 use platform::FencingToken;
 use transport::{Bytes, Client, Method, StatusCode};
 
@@ -9,7 +9,7 @@ use crate::{
     links::until_prometheus_scrapes_all_over_tls,
     monitoring::shell,
     running::persist,
-    site::{PATIENCE, TALLY, eventually},
+    site::{PATIENCE, eventually},
 };
 
 fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
@@ -42,7 +42,7 @@ fn assert_a_rotation_ends_plain_text(Fixture { site }: &Fixture) {
     assert_eq!(refusals(), [true, true, false]);
     drop(up);
     shell(site, "mkdir elsewhere; tar -C tally-local/machines --exclude=data -c . | tar -C elsewhere -x", "");
-    let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
+    let cluster = site.cluster();
     for step in ["add", "switch", "retire"] {
         eventually(|| site.run(&format!("role-tokens {step}")));
         cluster.present().for_each(|process| process.restart().unwrap());
@@ -73,10 +73,10 @@ fn from_format_2_with_nodes() {
 }
 
 #[test]
-fn op75_a_relay_whose_folder_was_handed_away_stops_no_rotation() {
+fn a_relay_whose_folder_was_handed_away_stops_no_rotation() {
     with_archive("deployments-format-2.tar.xz", Some("segments"), |Fixture { site }| {
         site.deployment().give_issuers_a_register().unwrap();
-        let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+        let cluster = site.start_cluster();
         eventually(|| site.run("status"));
         shell(site, "mv tally-local/machines/relay-1 another-party", "");
         site.ok("role-tokens add");

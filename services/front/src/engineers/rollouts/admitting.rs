@@ -10,19 +10,13 @@ use transport::Problem;
 use super::{Neighbours, Shared, refusal};
 
 impl Shared {
-    /// Refuses `job` if it would take the name of a rollout's job, or be one that could not be judged or taken back.
+    /// Refuses `job` if it is a rollout's, and could not be judged or taken back.
     pub(in crate::engineers) fn check_rollout(
         &self,
         job: &CheckedJob,
         neighbours: &Neighbours,
     ) -> Result<(), Problem> {
-        let part = |job: &Job| Rollout::of(job).map(|it| (it.candidate, it.percent.is_some()));
         let live = || neighbours.jobs.iter().filter(|it| neighbours.amended.lasts_until(it, neighbours.now));
-        if live().any(|it| it.name == job.name && part(it) != part(job)) {
-            return Err(refusal(
-                "a rollout cannot share a name with another job; end that one first, or choose another name",
-            ));
-        }
         let Some((candidate, is_stage)) = part(job) else { return Ok(()) };
         let version = self.read(|catalog| self.check_candidate(catalog, &candidate))?;
         let described = question::Value::Integer(version.into());
@@ -77,6 +71,25 @@ impl Shared {
             )),
         }
     }
+}
+
+impl Neighbours {
+    /// Refuses `job` if its name is in use, and only one of the two is that part of a rollout.
+    pub(in crate::engineers) fn check_name_beside_rollouts(&self, job: &Job) -> Result<(), Problem> {
+        let mut namesakes =
+            self.jobs.iter().filter(|it| it.name == job.name && self.amended.lasts_until(it, self.now));
+        if namesakes.any(|it| part(it) != part(job)) {
+            return Err(refusal(
+                "a rollout cannot share a name with another job; end that one first, or choose another name",
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// The candidate of a rollout's `job`, and whether that is a stage.
+fn part(job: &Job) -> Option<(Hash, bool)> {
+    Rollout::of(job).map(|it| (it.candidate, it.percent.is_some()))
 }
 
 pub(super) fn no_candidate() -> Problem {

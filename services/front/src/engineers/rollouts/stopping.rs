@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use protocol::{Catalog, Hash, Slot};
 use question::Stage;
+use results::RolloutState;
 use tokio::time::sleep;
 use transport::Problem;
 
 use super::Shared;
-use crate::api::RolloutState;
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// After a failure, or while a release is on its way.

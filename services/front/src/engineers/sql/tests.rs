@@ -80,7 +80,7 @@ fn a_job_and_its_lead_in_stay_within_the_budget_of_their_sql_and_ask_the_same() 
         let used = (own.rho() + its.rho()) / whole.rho();
         assert!((0.999..=1.0).contains(&used) && own.delta + its.delta <= whole.delta, "{options}: {used}");
         assert!(daily_rho_at_bounds(&lead_in) <= its.rho(), "{options}: phones would hold answers back");
-        assert!(crate::engineers::sums::asks_the_same(&job, &lead_in), "{options}");
+        assert!(results::asks_the_same(&job, &lead_in), "{options}");
         assert_eq!(lead_in::whole_budget(&job), Some(whole));
         assert!(
             query::recompile(&job, &sql, &schema()).any(|it| it == **job),
@@ -206,4 +206,15 @@ fn only_running_jobs_of_ones_own_can_be_paused_and_none_that_measures() {
     let stranger = Caller { teams: ["growth".into()].into(), ..Caller::named("zoe") };
     let refusal = all.take(NamedSql { name: "theirs".into(), sql: pausing("b") }, &schema(), Some(&stranger));
     assert_eq!(refusal.unwrap_err().code, "wrong_team");
+    let unknown = NamedSql { name: "theirs".into(), sql: pausing("nothing") };
+    let refusal = all.take(unknown, &schema(), Some(&stranger)).unwrap_err();
+    assert!(refusal.detail.contains("no such job"), "{refusal}");
+}
+
+#[test]
+fn no_job_can_escape_pauses_by_naming_the_deployment_as_its_owner() {
+    let refusal =
+        create(&mut at(MIDNIGHT), "a", &sql(&format!("owner = '{DEPLOYMENT}'"), WARNINGS)).unwrap_err();
+    assert!(refusal.detail.contains("name another with the option `owner`"), "{refusal}");
+    create(&mut at(MIDNIGHT), "a", &sql("owner = 'tally-team'", WARNINGS)).unwrap();
 }
