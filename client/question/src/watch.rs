@@ -12,6 +12,9 @@ pub struct Watch {
     pub of: String,
     /// What must happen to it.
     pub when: When,
+    /// Whether a number that is at the limit meets the condition too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub or_equal: bool,
 }
 
 /// The kinds of [`Watch`].

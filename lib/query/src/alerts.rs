@@ -3,7 +3,9 @@
 //! Each cohort has a cumulative sum (CUSUM) of its excess over a baseline or a limit, in standard errors. Those come from the
 //! intervals that readers are shown. journal/outbreak-alerts.md has where the constants come from.
 
+mod limits;
 pub(crate) mod option;
+mod units;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,8 +13,12 @@ use std::{
 };
 
 use protocol::{Slot, Slots};
-use question::When;
+use question::{Watch, When};
 
+pub use self::{
+    limits::{NOISE_FOR_A_LIMIT, is_met},
+    units::grows_with_the_hours,
+};
 use crate::{Interval, Z_95};
 
 const BASELINE_DAYS: u32 = 7;
@@ -32,6 +38,8 @@ const SLACK: f64 = 0.75;
 /// growing at twice this, so that an alert ends soon after its cause.
 const ALARM_FOR_RISE: f64 = 8.0;
 const ALARM_FOR_LIMIT: f64 = 4.0;
+/// A cohort that has had no number for so long starts afresh.
+const FORGOTTEN_HOURS: u32 = 24;
 /// A domain must reach so many times the threshold, since one that is near that comes and goes by noise alone.
 const CLEARLY_RELEASED: f64 = 2.0;
 
@@ -42,6 +50,10 @@ pub struct Reading {
     pub slots: Slots,
     /// As readers are shown it.
     pub interval: Interval,
+    /// Whether it is only a lower bound.
+    pub at_least: bool,
+    /// For a percentile, its interval with [more noise](NOISE_FOR_A_LIMIT) allowed for.
+    pub percentile: Option<Interval>,
     /// The release's threshold.
     pub threshold: f64,
 }
@@ -62,25 +74,26 @@ pub struct Episode {
     pub ended: Option<Slot>,
 }
 
+/// The releases that were read: the slots of each, by the first.
+pub type Releases = BTreeMap<Slot, Slots>;
+
 /// What a reading is held against, and by how many standard errors it is beyond what is tolerated.
 struct Excess {
     against: f64,
     errors: f64,
 }
 
-/// Those of `track`, oldest first. `releases` has the first slot of each of the job's releases that was read.
-pub fn episodes(when: When, track: &Track, releases: &BTreeSet<Slot>) -> Vec<Episode> {
-    let beyond = |limit: f64, sign: f64| {
-        accumulate(track, ALARM_FOR_LIMIT, |it, _| {
-            Some(Excess { against: limit, errors: sign * (it.interval.value - limit) / it.standard_error() })
-        })
-    };
-    match when {
-        When::Above(limit) => beyond(limit, 1.0),
-        When::Below(limit) => beyond(limit, -1.0),
+/// Those of `track`, oldest first.
+pub fn episodes(watch: &Watch, track: &Track, releases: &Releases) -> Vec<Episode> {
+    match watch.when {
+        When::Above(against) | When::Below(against) => {
+            accumulate(track, releases, ALARM_FOR_LIMIT, |it, _| {
+                Some(Excess { against, errors: limits::errors(watch, it) })
+            })
+        }
         When::NewDomain => appearances(track, releases),
         // An outbreak is kept out of baselines, until it has lasted so long that it is the new level.
-        When::Rises => accumulate(track, ALARM_FOR_RISE, |it, alarming| {
+        When::Rises => accumulate(track, releases, ALARM_FOR_RISE, |it, alarming| {
             let past = baseline(track, it.slots, |slot| !alarming.contains(&slot));
             Some(it.over(&past.or_else(|| baseline(track, it.slots, |_| true))?))
         }),
@@ -88,8 +101,8 @@ pub fn episodes(when: When, track: &Track, releases: &BTreeSet<Slot>) -> Vec<Epi
 }
 
 /// Whether the last of the `releases` had something to be held against in `track`.
-pub fn has_baseline(when: When, track: &Track, releases: &BTreeSet<Slot>) -> bool {
-    releases.last().is_some_and(|last| match when {
+pub fn has_baseline(when: When, track: &Track, releases: &Releases) -> bool {
+    releases.keys().next_back().is_some_and(|last| match when {
         When::Rises => track.get(last).is_some_and(|it| baseline(track, it.slots, |_| true).is_some()),
         When::NewDomain => releases_before(releases, *last).is_some(),
         When::Above(_) | When::Below(_) => true,
@@ -100,12 +113,23 @@ pub fn has_baseline(when: When, track: &Track, releases: &BTreeSet<Slot>) -> boo
 /// first slots of the readings so far at which the alert fired.
 fn accumulate(
     track: &Track,
+    releases: &Releases,
     alarm: f64,
     excess: impl Fn(&Reading, &BTreeSet<Slot>) -> Option<Excess>,
 ) -> Vec<Episode> {
     let (mut episodes, mut alarming, mut sum) = (Vec::<Episode>::new(), BTreeSet::new(), 0.0);
-    for (&start, reading) in track {
-        let Some(Excess { against, errors }) = excess(reading, &alarming) else { continue };
+    let mut hours_without = 0;
+    for (&start, slots) in releases {
+        let judged = track.get(&start).and_then(|it| Some((it, excess(it, &alarming)?)));
+        let Some((reading, Excess { against, errors })) = judged else {
+            hours_without += slots.len();
+            if hours_without >= FORGOTTEN_HOURS {
+                sum = 0.0;
+                episodes.last_mut().map(|last| last.ended.get_or_insert(slots.end));
+            }
+            continue;
+        };
+        hours_without = 0;
         sum = (sum + errors - SLACK).clamp(0.0, 2.0 * alarm);
         alarming.extend((sum > alarm).then_some(start));
         let (end, fires) = (reading.slots.end, sum > alarm);
@@ -134,7 +158,7 @@ fn baseline(track: &Track, slots: Slots, usable: impl Fn(Slot) -> bool) -> Optio
 }
 
 /// A domain is new if most of last week's releases withheld it. It is so at most once in a week.
-fn appearances(track: &Track, releases: &BTreeSet<Slot>) -> Vec<Episode> {
+fn appearances(track: &Track, releases: &Releases) -> Vec<Episode> {
     let mut episodes = Vec::<Episode>::new();
     for (&start, &found) in
         track.iter().filter(|(_, it)| it.interval.value >= CLEARLY_RELEASED * it.threshold)
@@ -143,8 +167,8 @@ fn appearances(track: &Track, releases: &BTreeSet<Slot>) -> Vec<Episode> {
         let is_new =
             releases_before(releases, start).is_some_and(|all| 2 * track.range(week.clone()).count() < all);
         if is_new && episodes.last().is_none_or(|last| last.found.slots.start < week.start) {
-            let gone = releases.range(start..).find(|it| !track.contains_key(it));
-            let ended = gone.map(|it| it.plus(found.slots.len()));
+            let gone = releases.range(start..).find(|(it, _)| !track.contains_key(it));
+            let ended = gone.map(|(_, it)| it.end);
             episodes.push(Episode { found, against: found.threshold, seen_until: found.slots.end, ended });
         }
     }
@@ -152,9 +176,9 @@ fn appearances(track: &Track, releases: &BTreeSet<Slot>) -> Vec<Episode> {
 }
 
 /// How many `releases` the week before `start` has, if they are of enough days.
-fn releases_before(releases: &BTreeSet<Slot>, start: Slot) -> Option<usize> {
+fn releases_before(releases: &Releases, start: Slot) -> Option<usize> {
     let week = releases.range(week_before(start));
-    (BTreeSet::from_iter(week.clone().map(|it| it.day())).len() >= LEAST_DAYS).then(|| week.count())
+    (BTreeSet::from_iter(week.clone().map(|(it, _)| it.day())).len() >= LEAST_DAYS).then(|| week.count())
 }
 
 fn week_before(slot: Slot) -> Range<Slot> {

@@ -90,6 +90,12 @@ impl ByClass {
         (0..self.0.iter().map(|class| class.totals.len()).max().unwrap_or(0)).map(of).collect()
     }
 
+    /// As if the noise had so many `times` its variance.
+    pub fn noisier(mut self, times: f64) -> Self {
+        self.0.iter_mut().flat_map(|class| &mut class.totals).for_each(|it| it.variance *= times);
+        self
+    }
+
     /// The most uploads that those totals lack.
     pub fn withheld(&self) -> f64 {
         self.0.iter().map(|class| class.withheld).sum()

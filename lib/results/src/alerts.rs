@@ -1,25 +1,21 @@
 //! Alerts, with names and in words. Fronts and readers both work them out here, each from the reports of releases that it has
 //! checked, so an alert rests on the estimates and the marks that a reader is shown.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+mod reading;
+mod words;
 
-use jiff::Timestamp;
-use protocol::{Hash, Job, Slot, Slots, encode};
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use protocol::{CheckedJob, Hash, Job, Slot, Slots};
 use query::{
     Caveat, Interval,
-    alerts::{self, Episode, HISTORY_HOURS, LISTED_HOURS, Reading, Track},
-    lead_in,
+    alerts::{self, Episode, HISTORY_HOURS, LISTED_HOURS, Releases, Track},
 };
-use question::{CHECK_INS, Notes, Question, Value, Watch, When};
+use question::{Formula, Notes, Value, Watch, When};
 use serde::{Deserialize, Serialize};
 
-use crate::{LabelledRow, ReleaseReport, Selection, sums::asks_the_same};
-
-/// Of each release, the largest are watched. It bounds the memory that a job's history takes.
-const MAX_COHORTS: usize = 1000;
+pub use self::reading::Readings;
+use crate::{Selection, sums::asks_the_same};
 
 /// A job that asks for alerts, and those of the last week.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +26,12 @@ pub struct Watched {
     pub until: Option<Slot>,
     /// Whether that release could have raised each kind of alert. A rise or a new domain takes four days of releases before it.
     pub has_baseline: bool,
+    /// A sentence for each condition that its newest release could not settle, in some cohort or in all.
+    #[serde(default)]
+    pub unwatched: Vec<String>,
+    /// Why a reader refused any of its releases. The alerts are from the others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub refused: Vec<String>,
     /// Newest first.
     pub alerts: Vec<Alert>,
 }
@@ -61,162 +63,168 @@ pub struct Alert {
     pub text: String,
 }
 
-/// The job that stands for a name, which has alerts.
+/// The jobs of one name, of which some have alerts. Each release is held to the conditions of its own job.
 pub struct Watcher {
-    job: Job,
-    watches: Vec<Watch>,
+    name: String,
+    present: Hash,
+    jobs: BTreeMap<Hash, Term>,
+    conditions: Vec<Condition>,
     now: Slot,
 }
 
-/// What a [`Watcher`] needs of one release.
-pub struct Readings {
-    slots: Slots,
-    threshold: f64,
-    caveats: Vec<Caveat>,
-    dimensions: Vec<String>,
-    /// Each cohort's labels, and its number for each watch.
-    cohorts: Vec<(Vec<Value>, Vec<Option<Interval>>)>,
+/// One job of the name.
+struct Term {
+    job: Job,
+    /// The places of the conditions that it has.
+    own: Vec<usize>,
+    /// Those, and the ones for which its releases make a baseline.
+    read_for: Vec<usize>,
+}
+
+/// One watch, of all the jobs that have it and that ask the same.
+struct Condition {
+    watch: Watch,
+    /// The first of those.
+    job: Hash,
+    /// Of the number. `None` for a new domain.
+    formula: Option<Formula>,
+    /// How long a release must be, unless the condition means the same for any.
+    hours: Option<u32>,
+}
+
+impl Condition {
+    fn new(watch: Watch, job: &CheckedJob, notes: &Notes) -> Self {
+        let formula = notes.shown_measures().into_iter().find(|it| it.name == watch.of).map(|it| it.formula);
+        let is_for_any = is_limit(&watch) && !formula.as_ref().is_some_and(alerts::grows_with_the_hours);
+        let hours = notes.leads_into.map_or(shortest(job), |it| it.hours);
+        Self { watch, job: job.id(), formula, hours: (!is_for_any).then_some(hours) }
+    }
+
+    fn suits(&self, slots: Slots) -> bool {
+        self.hours.is_none_or(|hours| hours == slots.len())
+    }
+}
+
+fn is_limit(watch: &Watch) -> bool {
+    matches!(watch.when, When::Above(_) | When::Below(_))
+}
+
+fn shortest(job: &Job) -> u32 {
+    job.releases.first().map_or(0, |kind| kind.length)
 }
 
 impl Watcher {
-    /// `None` if `job` has no alerts.
-    pub fn new(job: &Job, now: Slot) -> Option<Self> {
-        let watches = Notes::of(job).alerts;
-        (!watches.is_empty()).then(|| Self { job: job.clone(), watches, now })
+    /// Whether `job` ran recently enough to matter.
+    pub fn is_recent(job: Slots, now: Slot) -> bool {
+        now < job.end.plus(HISTORY_HOURS)
     }
 
-    /// The releases that it needs: the shortest, and a lead-in's if it takes those too.
-    pub fn selections(&self) -> impl Iterator<Item = Selection> + use<> {
-        let shortest =
-            Selection { from: Some(self.now.0.saturating_sub(HISTORY_HOURS)), ..Selection::default() };
-        let has_other_lead_in = lead_in::hours(&self.job).is_some() && self.job.releases[0].length > 1;
-        let hourly =
-            (has_other_lead_in && self.has_only_limits()).then_some(Selection { hours: Some(1), ..shortest });
-        [shortest].into_iter().chain(hourly)
-    }
-
-    /// A limit is the same for releases of any length, and a baseline is not.
-    fn has_only_limits(&self) -> bool {
-        self.watches.iter().all(|it| matches!(it.when, When::Above(_) | When::Below(_)))
-    }
-
-    /// Whether the releases of this job of the name can be held against those of the present one.
-    pub fn takes(&self, job: &Job) -> bool {
-        let shortest = |job: &Job| job.releases.first().map(|kind| kind.length);
-        asks_the_same(&self.job, job) && (self.has_only_limits() || shortest(&self.job) == shortest(job))
-    }
-
-    /// Those of a release of a job that it [takes](Self::takes). `None` if the release's marks say that its numbers may be off.
-    pub fn read(&self, report: &ReleaseReport) -> Option<Readings> {
-        // More time in each upload changes a share of the check-ins, and no rate among events.
-        let is_of_check_ins = || self.job.question.parse().is_ok_and(|it: Question| it.from == CHECK_INS);
-        let misleads =
-            |it: &Caveat| *it == Caveat::Unverified || *it == Caveat::AfterOutage && is_of_check_ins();
-        if report.caveats.iter().any(misleads) || report.hours_missed >= report.slots.len() {
-            return None;
-        }
-        let number = |row: &LabelledRow, watch: &Watch| match watch.when {
-            When::NewDomain => row.estimates.first().map(|it| Interval {
-                value: it.value as f64,
-                low: it.low as f64,
-                high: it.high as f64,
-            }),
-            _ => {
-                let at = report.measures.iter().position(|it| it.name == watch.of)?;
-                (*row.measures.get(at)?).filter(|_| !row.measures_at_least.contains(&at))
+    /// Of the `present` job of a name and any `others` that have had it. `None` if no recent one has alerts.
+    pub fn new<'a>(
+        present: &'a CheckedJob,
+        others: impl IntoIterator<Item = &'a CheckedJob>,
+        now: Slot,
+    ) -> Option<Self> {
+        let others = others.into_iter().filter(|it| Self::is_recent(it.slots, now));
+        let all = BTreeMap::from_iter(others.chain([present]).map(|it| (it.id(), it)));
+        let (mut conditions, mut jobs) = (Vec::<Condition>::new(), BTreeMap::new());
+        for (&id, job) in &all {
+            let (notes, mut own) = (Notes::of(job), Vec::new());
+            for new in notes.alerts.iter().map(|it| Condition::new(it.clone(), job, &notes)) {
+                let known = conditions.iter().position(|it| {
+                    (&it.watch, it.hours) == (&new.watch, new.hours) && asks_the_same(all[&it.job], job)
+                });
+                own.push(known.unwrap_or(conditions.len()));
+                conditions.extend(known.is_none().then_some(new));
             }
-        };
-        let mut rows = Vec::from_iter(report.rows.iter().chain(&report.totals).chain(&report.left_out));
-        rows.sort_by_key(|row| Reverse(row.estimates.first().map(|it| it.value)));
-        let cohort =
-            |row: &LabelledRow| (row.labels.clone(), self.watches.iter().map(|it| number(row, it)).collect());
-        Some(Readings {
-            slots: report.slots,
-            threshold: report.threshold as f64,
-            caveats: report.caveats.clone(),
-            dimensions: report.dimensions.clone(),
-            cohorts: rows.into_iter().take(MAX_COHORTS).map(cohort).collect(),
+            jobs.insert(id, Term { job: Job::clone(job), own, read_for: Vec::new() });
+        }
+        for Term { job, own, read_for } in jobs.values_mut() {
+            let is_baseline = |it: &Condition| !is_limit(&it.watch) && asks_the_same(all[&it.job], job);
+            read_for
+                .extend((0..conditions.len()).filter(|at| own.contains(at) || is_baseline(&conditions[*at])));
+        }
+        (!conditions.is_empty()).then(|| Self {
+            name: present.name.clone(),
+            present: present.id(),
+            jobs,
+            conditions,
+            now,
         })
+    }
+
+    /// The ids of the present job and of all. Readings hold for as long as these do.
+    pub fn jobs(&self) -> Vec<Hash> {
+        [self.present].into_iter().chain(self.jobs.keys().copied()).collect()
+    }
+
+    /// Whether it needs the release of `job` over `slots`.
+    pub fn wants(&self, job: &CheckedJob, slots: Slots) -> bool {
+        let from = Some(self.now.0.saturating_sub(HISTORY_HOURS));
+        self.jobs.contains_key(&job.id())
+            && slots.end <= self.now
+            && Selection { hours: Some(shortest(job)), from, to: None }.includes(job, slots)
     }
 
     /// The alerts that these releases raise. They may come in any order, and any may be missing.
     pub fn alerts<'a>(&self, releases: impl IntoIterator<Item = &'a Readings>) -> Watched {
-        let releases = BTreeMap::from_iter(releases.into_iter().map(|it| (it.slots.start, it)));
-        let starts = BTreeSet::from_iter(releases.keys().copied());
-        let (mut found, mut has_baseline) = (Vec::new(), true);
-        for (at, watch) in self.watches.iter().enumerate() {
-            let mut tracks = BTreeMap::<&[Value], Track>::new();
-            for &Readings { slots, threshold, ref cohorts, .. } in releases.values().copied() {
-                for (labels, interval) in cohorts.iter().filter_map(|(labels, all)| Some((labels, all[at]?)))
-                {
-                    tracks
-                        .entry(labels)
-                        .or_default()
-                        .insert(slots.start, Reading { slots, interval, threshold });
-                }
-            }
-            let mut all = tracks.values().cloned().chain([Track::new()]);
-            has_baseline &= all.any(|track| alerts::has_baseline(watch.when, &track, &starts));
-            for (labels, track) in &tracks {
-                let episodes = alerts::episodes(watch.when, track, &starts).into_iter();
-                let recent = episodes.filter(|it| self.now < it.seen_until.plus(LISTED_HOURS));
-                found.extend(
-                    recent.map(|it| self.describe(watch, labels, it, releases[&it.found.slots.start])),
-                );
-            }
+        let mut releases = Vec::from_iter(releases);
+        releases.sort_by_key(|it| (it.slots, it.job));
+        let mut watched = Watched::without_releases(&self.name);
+        watched.until = releases.iter().map(|it| it.slots.end).max();
+        watched.has_baseline = watched.until.is_some();
+        for at in 0..self.conditions.len() {
+            self.judge(at, &releases, &mut watched);
         }
-        found.sort_by_key(|it| Reverse(it.slots));
-        let until = releases.values().map(|it| it.slots.end).max();
-        Watched { job: self.job.name.clone(), until, has_baseline, alerts: found }
+        watched.alerts.sort_by_key(|it| (Reverse(it.slots), it.watch.of.clone(), it.labels.clone(), it.id));
+        watched
     }
 
-    fn describe(&self, watch: &Watch, labels: &[Value], episode: Episode, release: &Readings) -> Alert {
-        let (Episode { found: Reading { slots, interval, .. }, against, ended, .. }, job) =
-            (episode, &self.job.name);
-        let named = release.dimensions.iter().zip(labels).map(|(name, value)| format!("{name} {value}"));
-        let cohort = if labels.is_empty() { "all phones".into() } else { Vec::from_iter(named).join(", ") };
-        let measures = Notes::of(&self.job).shown_measures();
-        let is_rate = measures.iter().any(|it| it.name == watch.of && it.formula.is_rate());
-        let [value, low, high, other] =
-            [interval.value, interval.low, interval.high, against].map(|it| in_words(it, is_rate));
-        let time = Timestamp::from_second(slots.end.time() as i64)
-            .unwrap_or_default()
-            .strftime("%Y-%m-%d %H:%M UTC");
-        let (name, was) =
-            (&watch.of, format!("{value} ({low} to {high}) in the release that ended at {time}"));
-        let mut text = match watch.when {
-            When::Rises => {
-                format!("{job}: {name} has risen for {cohort}. It was {was}, where {other} is usual.")
-            }
-            When::Above(_) => format!("{job}: {name} is over {other} for {cohort}. It was {was}."),
-            When::Below(_) => format!("{job}: {name} is under {other} for {cohort}. It was {was}."),
-            When::NewDomain => format!("{job}: {cohort} is new. Its uploads were {was}."),
-        };
-        if !release.caveats.is_empty() {
-            let marks = Vec::from_iter(release.caveats.iter().map(Caveat::to_string));
-            text += &format!(" That release is marked {}.", marks.join(", "));
+    /// Whether `watched` is worth listing: the present job has alerts, or an earlier one raised some.
+    pub fn lists(&self, watched: &Watched) -> bool {
+        !(self.jobs[&self.present].own.is_empty() && watched.alerts.is_empty() && watched.refused.is_empty())
+    }
+
+    /// Adds to `watched` what `all` the releases, in order, show of one condition.
+    fn judge(&self, at: usize, all: &[&Readings], watched: &mut Watched) {
+        let condition = &self.conditions[at];
+        let has_it = |it: &Readings| self.jobs[&it.job].own.contains(&at);
+        let read =
+            BTreeMap::from_iter(all.iter().filter(|it| it.was_read_for(at)).map(|it| (it.slots.start, *it)));
+        let releases = Releases::from_iter(read.iter().map(|(start, it)| (*start, it.slots)));
+        let mut tracks = BTreeMap::<&[Value], Track>::new();
+        for (labels, reading) in read.values().flat_map(|it| it.of(at)) {
+            tracks.entry(labels).or_default().insert(reading.slots.start, reading);
         }
-        Alert {
-            id: Hash::of(&encode(&(job, name, format!("{:?}", watch.when), &cohort, slots.start.day()))),
-            job: job.clone(),
-            watch: watch.clone(),
-            dimensions: release.dimensions.clone(),
-            labels: labels.into(),
-            slots,
-            ended,
-            observed: interval,
-            against,
-            caveats: release.caveats.clone(),
-            text,
+        if self.jobs[&self.present].own.contains(&at) {
+            let mut each = tracks.values().cloned().chain([Track::new()]);
+            watched.has_baseline &= is_limit(&condition.watch)
+                || each.any(|track| alerts::has_baseline(condition.watch.when, &track, &releases));
+            watched
+                .unwatched
+                .extend(all.last().and_then(|it| it.doubt(at)).map(|it| words::unwatched(condition, it)));
+        }
+        for (labels, track) in &tracks {
+            for episode in alerts::episodes(&condition.watch, track, &releases) {
+                let (start, until) = (episode.found.slots.start, episode.seen_until);
+                if self.now < until.plus(LISTED_HOURS) && read.range(start..until).any(|(_, it)| has_it(it)) {
+                    // It is also over once the name has gone on without this condition.
+                    let later = all.iter().filter(|it| until <= it.slots.start);
+                    let dropped = later.rev().take_while(|it| !has_it(it)).last().map(|it| it.slots.end);
+                    let episode = Episode { ended: episode.ended.or(dropped), ..episode };
+                    watched.alerts.push(words::alert(&self.name, condition, labels, episode, read[&start]));
+                }
+            }
         }
     }
 }
 
-/// To three digits, or to the unit.
-fn in_words(number: f64, is_rate: bool) -> String {
-    let (number, unit) = if is_rate { (100.0 * number, "%") } else { (number, "") };
-    let scale = 10_f64.powi((2 - number.abs().max(1e-6).log10().floor() as i32).max(0));
-    format!("{}{unit}", (number * scale).round() / scale)
+impl Watched {
+    /// That of a `name` of which no release was read.
+    pub fn without_releases(name: &str) -> Self {
+        let (until, has_baseline, unwatched, refused, alerts) = Default::default();
+        Self { job: name.into(), until, has_baseline, unwatched, refused, alerts }
+    }
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! `tally alerts`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use results::{Alert, Watched};
 
 use crate::{
@@ -20,14 +20,27 @@ pub struct Args {
 pub async fn run(Args { json, target }: Args) -> Result<()> {
     let watched = target.verifying_client().await?.alerts().await?;
     if json {
-        return output::json(&watched);
+        output::json(&watched)?;
+    } else {
+        print(&watched)?;
     }
+    let refused =
+        Vec::from_iter(watched.iter().filter(|it| !it.refused.is_empty()).map(|it| one_line(&it.job)));
+    ensure!(refused.is_empty(), "releases of {} were refused, so alerts may be missing", refused.join(", "));
+    Ok(())
+}
+
+fn print(watched: &[Watched]) -> Result<()> {
     if watched.is_empty() {
         say!("No job raises alerts. Create one with `alert = TRUE`, such as examples/alerts/outbreaks.sql.");
     }
-    for Watched { job, until, has_baseline, alerts } in &watched {
+    for Watched { job, until, has_baseline, unwatched, refused, alerts } in watched {
         let state = match (until, has_baseline) {
-            (None, _) => "no release is out".into(),
+            (None, _) if refused.is_empty() => "no release is out".into(),
+            (None, _) => "not watched".into(),
+            (Some(until), true) if !unwatched.is_empty() => {
+                format!("released until {} UTC", date(until.time()))
+            }
             (Some(_), false) => {
                 "a rise or a new domain cannot be told yet, since a baseline takes four days of releases"
                     .into()
@@ -37,6 +50,12 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
         say!("{}: {} alert(s) in the last week; {state}.", one_line(job), alerts.len());
         for Alert { ended, text, .. } in alerts {
             say!("  {:<7} {}", if ended.is_some() { "over" } else { "FIRING" }, one_line(text));
+        }
+        for why in unwatched {
+            say!("  Not watched: {}", one_line(why));
+        }
+        for why in refused {
+            say!("  Refused: {}", one_line(why));
         }
     }
     Ok(())

@@ -3,15 +3,11 @@
 //! Alerts follow from the releases, so there is no queue to lose. The front's disk holds only which of them the receiver has
 //! accepted. If that is lost, the last week's are sent again, under the same ids.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    net::IpAddr,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use http::{
     Request, Uri,
     header::{CONTENT_TYPE, HOST},
@@ -21,7 +17,7 @@ use query::alerts::HISTORY_HOURS;
 use results::{Alert, Watched};
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use tokio::{sync::watch, time::sleep};
-use transport::{Client, Problem, StatusCode};
+use transport::{Client, Problem};
 
 use crate::{config::WebhookConfig, spares::Spares};
 
@@ -29,6 +25,8 @@ use crate::{config::WebhookConfig, spares::Spares};
 const PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// So many alerts are under way at once, so that one that the receiver is slow to answer holds back no other.
+const AT_ONCE: usize = 8;
 const MAX_ANSWER_BYTES: usize = 1 << 20;
 /// It holds the version, and then [`Sent`].
 const FILE: &str = "alerts-sent";
@@ -114,26 +112,24 @@ impl Webhook {
         let mut on_disk = self.load().await?;
         sent.extend(&on_disk);
         sent.retain(|_, hour| newest < hour.plus(2 * HISTORY_HOURS));
-        alerts.retain(|it| !on_disk.contains_key(&it.id));
-        alerts.sort_by_key(|it| it.slots);
-        let mut outcome = Ok(());
-        for alert in alerts {
-            if let Entry::Vacant(unsent) = sent.entry(alert.id) {
-                let status = self.post(&alert).await?;
-                // One that the receiver refuses must not hold up the rest.
-                if !status.is_success() {
-                    outcome = Err(anyhow::anyhow!("{} answers {status}", self.address));
-                    continue;
-                }
-                unsent.insert(alert.slots.start);
-            }
+        alerts.sort_by_key(|it| (it.slots, it.id));
+        alerts.dedup_by_key(|it| it.id);
+        alerts.retain(|it| !sent.contains_key(&it.id));
+        let post =
+            |alert: Alert| async move { self.post(&alert).await.map(|()| (alert.id, alert.slots.start)) };
+        let (mut posts, mut outcome) = (stream::iter(alerts).map(post).buffer_unordered(AT_ONCE), Ok(()));
+        loop {
             if *sent != on_disk {
                 outcome = outcome
                     .and(self.disk.write(FILE.into(), protocol::encode(&(VERSION, &*sent)).into()).await);
                 on_disk.clone_from(sent);
             }
+            match posts.next().await {
+                Some(Ok(accepted)) => sent.extend([accepted]),
+                Some(Err(why)) => outcome = Err(why),
+                None => return outcome,
+            }
         }
-        outcome
     }
 
     async fn load(&self) -> Result<Sent> {
@@ -146,13 +142,15 @@ impl Webhook {
         }
     }
 
-    async fn post(&self, alert: &Alert) -> Result<StatusCode> {
+    async fn post(&self, alert: &Alert) -> Result<()> {
         let request = Request::post(&self.path)
             .header(HOST, &self.host)
             .header(CONTENT_TYPE, "application/json")
             .header("idempotency-key", alert.id.to_string())
             .body(Bytes::from(serde_json::to_vec(alert)?))?;
-        Ok(self.client.send(&self.address, request, TIMEOUT).await?.status)
+        let status = self.client.send(&self.address, request, TIMEOUT).await?.status;
+        ensure!(status.is_success(), "{} answers {status}", self.address);
+        Ok(())
     }
 }
 
@@ -162,13 +160,14 @@ mod tests {
 
     use axum::{Json, Router, routing::post};
     use protocol::Slots;
+    use transport::StatusCode;
 
     use super::*;
 
     fn alert(number: u8) -> Alert {
         let (job, dimensions, labels, ended, against, caveats, text) = Default::default();
         let (id, slots) = (Hash([number; 32]), Slots::starting(Slot(number.into()), 1));
-        let watch = question::Watch { of: String::new(), when: question::When::Rises };
+        let watch = question::Watch { of: String::new(), when: question::When::Rises, or_equal: false };
         let observed = query::Interval { value: 0.0, low: 0.0, high: 0.0 };
         Alert { id, job, watch, dimensions, labels, slots, ended, observed, against, caveats, text }
     }
@@ -179,7 +178,11 @@ mod tests {
         let refuses_the_first_call = async |Json(alert): Json<Alert>| {
             let mut heard = HEARD.lock().unwrap();
             heard.push(alert.id.0[0]);
-            if heard.len() == 1 { StatusCode::BAD_GATEWAY } else { StatusCode::OK }
+            if alert.id.0[0] == 1 && heard.iter().filter(|it| **it == 1).count() == 1 {
+                StatusCode::BAD_GATEWAY
+            } else {
+                StatusCode::OK
+            }
         };
         let (listener, folder) =
             (transport::listen("127.0.0.1:0").await.unwrap(), tempfile::tempdir().unwrap());
@@ -200,7 +203,34 @@ mod tests {
         }
         webhook.disk.write(FILE.into(), vec![VERSION + 1].into()).await.unwrap();
         assert!(after_a_restart(4).await.unwrap_err().to_string().contains("newer release"));
-        assert_eq!(*HEARD.lock().unwrap(), [1, 2, 1, 3]);
+        let heard = HEARD.lock().unwrap();
+        assert!(matches!(heard[..], [1, 2, 1, 3] | [2, 1, 1, 3]), "{heard:?}");
+    }
+
+    #[tokio::test]
+    async fn an_alert_that_the_receiver_does_not_answer_holds_back_no_other() {
+        let (hear, mut heard) = tokio::sync::mpsc::unbounded_channel();
+        let hangs_on_the_first = async move |Json(alert): Json<Alert>| match alert.id.0[0] {
+            1 => std::future::pending().await,
+            number => hear.send(number).unwrap(),
+        };
+        let (listener, folder) =
+            (transport::listen("127.0.0.1:0").await.unwrap(), tempfile::tempdir().unwrap());
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        tokio::spawn(transport::serve(listener, Router::new().route("/", post(hangs_on_the_first))));
+        let webhook =
+            Webhook::new(&WebhookConfig { url, ca: None }, Spares::new(folder.path(), "test")).unwrap();
+        let (mut others, mut sent) = (Vec::new(), Sent::new());
+        let hear_all = async {
+            while others.len() < 19 {
+                heard.recv_many(&mut others, 19).await;
+            }
+        };
+        tokio::select! {
+            ended = webhook.tell((1..=20).map(alert).collect(), &mut sent) => panic!("it waited for the first: {ended:?}"),
+            () = hear_all => others.sort_unstable(),
+        }
+        assert_eq!(others, Vec::from_iter(2..=20));
     }
 
     #[test]

@@ -5,6 +5,7 @@ use protocol::Job;
 use question::{CHECK_INS, Formula, MAX_WATCHES, Measure, Notes, Question, Watch, When};
 use sqlparser::ast::{Expr, Spanned};
 
+use super::units::is_share;
 use crate::{
     error::{Result, SqlError},
     parse::text,
@@ -18,18 +19,20 @@ const FOR_DENOMINATOR: f64 = 0.03;
 /// What `value` asks to watch in `job`.
 pub(crate) fn watches(value: &Expr, job: &Job) -> Result<Vec<Watch>> {
     let mistake = |(why, hint): (String, String)| SqlError::new(value.span(), why, hint);
-    let measures = Notes::of(job).shown_measures();
+    let notes = Notes::of(job);
+    let measures = notes.shown_measures();
     let watches = match (text(value), value.to_string().to_lowercase().parse::<bool>()) {
         (_, Ok(false)) => return Ok(Vec::new()),
-        (_, Ok(true)) if job.is_opaque() => vec![Watch { of: UPLOADS.into(), when: When::NewDomain }],
+        (_, Ok(true)) if job.is_opaque() => {
+            vec![Watch { of: UPLOADS.into(), when: When::NewDomain, or_equal: false }]
+        }
         (_, Ok(true)) => {
             let rates = measures.iter().filter(|it| can_rise(&it.formula));
-            rates.map(|it| Watch { of: it.name.clone(), when: When::Rises }).collect()
+            rates.map(|it| Watch { of: it.name.clone(), when: When::Rises, or_equal: false }).collect()
         }
-        (Some(list), _) => list
-            .split(',')
-            .map(|it| condition(it.trim(), &measures).map_err(mistake))
-            .collect::<Result<_>>()?,
+        (Some(list), _) => {
+            list.split(',').map(|it| condition(it.trim(), &notes).map_err(mistake)).collect::<Result<_>>()?
+        }
         (None, _) => return Err(mistake((format!("alert cannot be {value}"), FORMS.into()))),
     };
     let needs_baseline = watches.iter().any(|it| matches!(it.when, When::Rises | When::NewDomain));
@@ -78,11 +81,13 @@ fn can_rise(formula: &Formula) -> bool {
 }
 
 /// The error is what is wrong, and what to do.
-fn condition(written: &str, measures: &[Measure]) -> std::result::Result<Watch, (String, String)> {
+fn condition(written: &str, notes: &Notes) -> std::result::Result<Watch, (String, String)> {
     let unread = || (format!("the alert '{written}' cannot be read"), FORMS.to_owned());
+    let (mut or_equal, mut in_percent, measures) = (false, false, notes.shown_measures());
     let (name, when) = match written.rfind(['<', '>']).map(|at| written.split_at(at)) {
         Some((name, comparison)) => {
             let (sign, limit) = comparison.split_at(1);
+            (or_equal, in_percent) = (limit.starts_with('='), limit.ends_with('%'));
             let limit = limit.trim_start_matches('=').trim();
             let (number, unit) = limit.strip_suffix('%').map_or((limit, 1.0), |it| (it.trim(), 100.0));
             let limit = number.parse().ok().filter(|it: &f64| it.is_finite()).ok_or_else(unread)? / unit;
@@ -114,6 +119,10 @@ fn condition(written: &str, measures: &[Measure]) -> std::result::Result<Watch, 
                 "give a limit such as 0.2, or 20%".into(),
             ))
         }
-        when => Ok(Watch { of: name.clone(), when }),
+        _ if in_percent && !is_share(formula, &notes.measures) => Err((
+            format!("{name} is not a share, so '{written}' has no clear meaning"),
+            format!("give the limit as {name} is shown, as in '{}'", written.trim_end_matches('%').trim()),
+        )),
+        when => Ok(Watch { of: name.clone(), when, or_equal }),
     }
 }

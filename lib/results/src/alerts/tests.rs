@@ -7,14 +7,17 @@ use std::{f64::consts::TAU, ops::Range};
 
 use phone::{Columns, Config, Event, Limits, MemoryStorage, Phone};
 use privacy::Noise;
-use protocol::{CheckedJob, Endorsers, Entry, Release, Row};
+use protocol::{CheckedJob, Endorsers, Entry, Release, Row, encode};
 use query::Schema;
+use question::Question;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Binomial, Distribution, LogNormal, Poisson};
 
 use super::*;
-use crate::{Context, label};
+use crate::{Context, ReleaseReport, label};
+
+mod limits;
 
 const EXAMPLE: &str = include_str!("../../../../examples/alerts/outbreaks.sql");
 /// A midnight.
@@ -79,8 +82,8 @@ impl Fleet {
         let first = compile(EXAMPLE).unwrap();
         let second = Job { slots: Slots::starting(first.slots.end, first.slots.len()), ..Job::clone(&first) };
         let by_age = Vec::from_iter((0..=6).map(|age| counted(&first, age)));
-        let (watcher, terms) =
-            (Watcher::new(&first, Slot(FIRST)).unwrap(), [first, second.check_for(false).unwrap()]);
+        let terms = [first, second.check_for(false).unwrap()];
+        let watcher = Watcher::new(&terms[0], &terms, Slot(FIRST)).unwrap();
         let (mut dice, mut noise) = (ChaCha8Rng::seed_from_u64(seed), Noise::from_seed([seed as u8; 32]));
         let (levels, mut all) =
             (Vec::from_iter(self.regions.iter().map(|_| self.levels(&mut dice))), Vec::new());
@@ -135,7 +138,7 @@ fn of_days(alert: &str, column: &str, rates: &[f64], caveats: &[Caveat]) -> Vec<
          COUNTIF({column} > 0) / COUNT(*) AS warned FROM check_ins"
     );
     let job = compile(&sql).unwrap();
-    let (watcher, warned) = (Watcher::new(&job, Slot(FIRST)).unwrap(), counted(&job, 0));
+    let (watcher, warned) = (Watcher::new(&job, [], Slot(FIRST)).unwrap(), counted(&job, 0));
     let quiet =
         Vec::from_iter([1].into_iter().chain(
             job.counters.iter().map(|it| {
@@ -214,14 +217,14 @@ fn a_limit_needs_no_baseline_and_is_passed_only_beyond_the_noise() {
 fn a_release_whose_marks_explain_a_rise_raises_no_alert() {
     let count =
         |caveats: &[Caveat]| of_days("TRUE", "warnings_seen", &[0.02, 0.02, 0.02, 0.02, 0.08], caveats).len();
-    assert_eq!([count(&[]), count(&[Caveat::AfterOutage]), count(&[Caveat::Unverified])], [1, 0, 0]);
+    assert_eq!([count(&[]), count(&[Caveat::AfterOutage]), count(&[Caveat::Unverified])], [1, 0, 1]);
 }
 
 #[test]
 fn a_domain_is_new_once_it_is_well_over_the_threshold_unless_it_was_there_last_week() {
     let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, alert = TRUE) link_domain, COUNT(*) AS uploads FROM warnings GROUP BY 1";
     let job = compile(sql).unwrap();
-    let (watcher, mut all) = (Watcher::new(&job, Slot(FIRST)).unwrap(), Vec::new());
+    let (watcher, mut all) = (Watcher::new(&job, [], Slot(FIRST)).unwrap(), Vec::new());
     // In thresholds, on each day.
     let domains = [
         ("always.com", [3, 3, 3, 3, 3, 3, 9, 3]),
@@ -257,9 +260,9 @@ fn an_alert_that_cannot_be_had_is_refused_with_what_would_work() {
         assert!(why.contains(hint), "{why}");
     }
     let weekly = EXAMPLE.replace("'1h'", "'7d'").replace("alert = TRUE", "alert = 'warned > 1%'");
-    assert!(Watcher::new(&compile(&weekly).unwrap(), Slot(FIRST)).is_some());
+    assert!(Watcher::new(&compile(&weekly).unwrap(), [], Slot(FIRST)).is_some());
     assert!(
-        Watcher::new(&compile(&EXAMPLE.replace("alert = TRUE", "alert = FALSE")).unwrap(), Slot(FIRST))
+        Watcher::new(&compile(&EXAMPLE.replace("alert = TRUE", "alert = FALSE")).unwrap(), [], Slot(FIRST))
             .is_none()
     );
 }
@@ -275,15 +278,16 @@ fn the_phones_that_lack_recent_warnings_are_measured() {
 
 #[test]
 fn a_limit_is_watched_in_a_lead_ins_hours_and_a_rise_is_not() {
-    let hours = |alert: &str| {
+    let is_watched = |alert: &str| {
         let job = compile(&EXAMPLE.replace("'1h'", "'1d'").replace("alert = TRUE", alert)).unwrap();
-        let job =
-            Job { notes: Notes { lead_in_hours: Some(5), ..Notes::of(&job) }.text(), ..Job::clone(&job) };
-        let (watcher, hourly) = (Watcher::new(&job, Slot(FIRST)).unwrap(), compile(EXAMPLE).unwrap());
-        (Vec::from_iter(watcher.selections().map(|it| it.hours)), watcher.takes(&hourly))
+        let notes = Notes { lead_in_hours: Some(5), ..Notes::of(&job) }.text();
+        let job = Job { notes, ..Job::clone(&job) }.check_for(false).unwrap();
+        let lead_in = query::lead_in::of(&job).unwrap().check_for(false).unwrap();
+        let watcher = Watcher::new(&job, [&lead_in], Slot(FIRST)).unwrap();
+        let hour = report(&lead_in, Slots::starting(Slot(FIRST - 1), 1), Vec::new(), Context::default());
+        watcher.wants(&lead_in, hour.slots) && watcher.alerts(&watcher.read(&hour)).unwatched.is_empty()
     };
-    assert_eq!(hours("alert = 'warned > 1%'"), (vec![None, Some(1)], true));
-    assert_eq!(hours("alert = TRUE"), (vec![None], false));
+    assert_eq!(["alert = 'warned > 1%'", "alert = TRUE"].map(is_watched), [true, false]);
 }
 
 #[test]

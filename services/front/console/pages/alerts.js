@@ -13,7 +13,7 @@ import { HOUR, label, time } from "../words.js";
  * @property {?number} ended
  * @property {string} text
  */
-/** @typedef {{ job: string, until: ?number, has_baseline: boolean, alerts: Alert[] }} Watched */
+/** @typedef {{ job: string, until: ?number, has_baseline: boolean, unwatched?: string[], refused?: string[], alerts: Alert[] }} Watched */
 
 export async function alerts() {
   /** @type {Watched[]} */
@@ -27,13 +27,15 @@ export async function alerts() {
 }
 
 /** @param {Watched} watched */
-function ofJob({ job, until, has_baseline: hasBaseline, alerts }) {
-  const state = hasBaseline
-    ? `Watched until ${time((until ?? 0) * HOUR)} UTC.`
-    : "A rise or a new domain cannot be told until there are four days of releases to compare with.";
+function ofJob({ job, until, has_baseline: hasBaseline, unwatched = [], refused = [], alerts }) {
+  const gaps = [...unwatched.map((why) => `Not watched: ${why}`), ...refused.map((why) => `Refused: ${why}`)];
+  let state = "A rise or a new domain cannot be told until there are four days of releases to compare with.";
+  if (until === null) state = "No release has been read.";
+  else if (hasBaseline) state = `${gaps.length > 0 ? "Released" : "Watched"} until ${time(until * HOUR)} UTC.`;
   return card(
     job,
     aside(state),
+    gaps.map((gap) => h("p", {}, gap)),
     alerts.length > 0 ? table(["Cohort", "State", "What was found"], alerts.map(row)) : h("p", {}, "No alerts."),
   );
 }

@@ -27,12 +27,13 @@ const SETTLING_HOURS: u32 = 48;
 pub(super) type Kept = BTreeMap<String, Worked>;
 
 pub(super) struct Worked {
-    /// Of the name's present job and the schema, on which every reading rests.
-    basis: (Hash, Hash),
+    /// Of the name's jobs and the schema, on which every reading rests.
+    basis: (Vec<Hash>, Hash),
     now: Slot,
     /// By the ids of the releases' entries. `None` for one that cannot be used.
     readings: HashMap<Hash, Option<Arc<Readings>>>,
-    watched: Watched,
+    /// `None` if there is nothing to list.
+    watched: Option<Watched>,
 }
 
 pub(super) async fn list(
@@ -69,14 +70,14 @@ impl Shared {
                 None => kept.remove(name),
             };
         }
-        Ok(kept.values().map(|it| it.watched.clone()).collect())
+        Ok(kept.values().filter_map(|it| it.watched.clone()).collect())
     }
 
     async fn watch(&self, name: &str, now: Slot, last: Option<&Worked>) -> Result<Option<Worked>, Problem> {
         let (reader, series) = (self.clone(), name.to_owned());
         let begun = compute(move || reader.read_series(&series, |_, series| Ok(begin(series, now)))).await?;
-        let Some((present, watcher, releases)) = begun else { return Ok(None) };
-        let basis = (present, Hash::of(self.groups.configuration().document.schema.as_bytes()));
+        let Some((watcher, releases)) = begun else { return Ok(None) };
+        let basis = (watcher.jobs(), Hash::of(self.groups.configuration().document.schema.as_bytes()));
         let (last, mut readings, mut has_changed) =
             (last.filter(|it| it.basis == basis), HashMap::new(), false);
         for release in releases {
@@ -101,7 +102,10 @@ impl Shared {
                 Some(last) => last.watched.clone(),
                 None => {
                     let usable = Vec::from_iter(readings.values().flatten().cloned());
-                    compute(move || Ok(watcher.alerts(usable.iter().map(|it| &**it)))).await?
+                    let judge = move || {
+                        Some(watcher.alerts(usable.iter().map(|it| &**it))).filter(|it| watcher.lists(it))
+                    };
+                    compute(move || Ok(judge())).await?
                 }
             };
         Ok(Some(Worked { basis, now, readings, watched }))
@@ -138,15 +142,9 @@ fn has_settled(release: Slots, now: Slot) -> bool {
     release.end.plus(SETTLING_HOURS) < now
 }
 
-/// The id of the present job of `series`, its watcher, and the releases which that needs, out or not.
-fn begin(series: &Series<'_>, now: Slot) -> Option<(Hash, Arc<Watcher>, Vec<Listed>)> {
-    let present = &series.current().job;
-    let watcher = Watcher::new(present, now)?;
-    let terms = Vec::from_iter(series.jobs.iter().filter(|it| watcher.takes(&it.job)).map(|it| it.job.id()));
-    let releases = series.releases(|job, slots| {
-        slots.end <= now
-            && terms.contains(&job.id())
-            && watcher.selections().any(|it| it.includes(job, slots))
-    });
-    Some((present.id(), watcher.into(), releases))
+/// The watcher of `series`, and the releases which that needs, out or not.
+fn begin(series: &Series<'_>, now: Slot) -> Option<(Arc<Watcher>, Vec<Listed>)> {
+    let watcher = Watcher::new(&series.current().job, series.listed_jobs().map(|it| &*it.job), now)?;
+    let releases = series.releases(|job, slots| watcher.wants(job, slots));
+    Some((watcher.into(), releases))
 }
