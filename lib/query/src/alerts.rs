@@ -16,7 +16,7 @@ use protocol::{Slot, Slots};
 use question::{Watch, When};
 
 pub use self::{
-    limits::{NOISE_FOR_A_LIMIT, is_met},
+    limits::{has_values_beyond, is_met},
     units::grows_with_the_hours,
 };
 use crate::{Interval, Z_95};
@@ -52,8 +52,8 @@ pub struct Reading {
     pub interval: Interval,
     /// Whether it is only a lower bound.
     pub at_least: bool,
-    /// For a percentile, its interval with [more noise](NOISE_FOR_A_LIMIT) allowed for.
-    pub percentile: Option<Interval>,
+    /// For a percentile, whether it surely [has values beyond](has_values_beyond) the limit.
+    pub has_values_beyond: Option<bool>,
     /// The release's threshold.
     pub threshold: f64,
 }

@@ -90,10 +90,18 @@ impl ByClass {
         (0..self.0.iter().map(|class| class.totals.len()).max().unwrap_or(0)).map(of).collect()
     }
 
-    /// As if the noise had so many `times` its variance.
-    pub fn noisier(mut self, times: f64) -> Self {
-        self.0.iter_mut().flat_map(|class| &mut class.totals).for_each(|it| it.variance *= times);
-        self
+    /// What was released below an `edge` of the buckets, and from it on. `columns` are a percentile's.
+    pub(crate) fn split(&self, columns: &[usize], edge: usize) -> [Total; 2] {
+        let (at, inside) = (edge / (columns.len() + 1), edge % (columns.len() + 1));
+        let with_values = || self.0.iter().take(self.0.len().saturating_sub(1));
+        let part =
+            inside.checked_sub(1).zip(with_values().nth(at)).map(|(it, class)| class.total(columns[it]));
+        let rest = part.map(|it| Total { value: -it.value, ..it });
+        let whole = |class: &Class| class.total(0);
+        [
+            Total::sum(with_values().take(at).map(whole).chain(part)),
+            Total::sum(with_values().skip(at).map(whole).chain(rest)),
+        ]
     }
 
     /// The most uploads that those totals lack.

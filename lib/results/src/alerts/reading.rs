@@ -5,9 +5,9 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use protocol::{Hash, Slots};
 use query::{
     Caveat, Interval, Total,
-    alerts::{self, NOISE_FOR_A_LIMIT, Reading},
+    alerts::{self, Reading},
 };
-use question::{CHECK_INS, Classes, Formula, Notes, Question, Value, When};
+use question::{CHECK_INS, Classes, Notes, Question, Value, When};
 
 use super::{Condition, Term, Watcher};
 use crate::{LabelledRow, ReleaseReport};
@@ -32,7 +32,7 @@ pub struct Readings {
 struct Number {
     interval: Interval,
     at_least: bool,
-    percentile: Option<Interval>,
+    has_values_beyond: Option<bool>,
 }
 
 /// Why a release does not settle a condition.
@@ -93,18 +93,22 @@ impl Condition {
             return row.estimates.first().map(|it| Number {
                 interval: it.interval(),
                 at_least: it.at_least,
-                percentile: None,
+                has_values_beyond: None,
             });
         }
         let at = report.measures.iter().position(|it| it.name == self.watch.of)?;
         let formula = &report.measures[at].formula;
-        let anything = Interval { value: 0.0, low: f64::NEG_INFINITY, high: f64::INFINITY };
-        let percentile = matches!(formula, Formula::Percentile { .. })
-            .then(|| with_more_noise(formula, report, row, classes).unwrap_or(anything));
+        let totals = Vec::from_iter(row.estimates.iter().zip(&report.columns).map(|(count, column)| Total {
+            value: count.value as f64,
+            variance: column.standard_deviation.powi(2),
+            cap: 0.0,
+        }));
+        let has_values_beyond =
+            alerts::has_values_beyond(&self.watch, formula, &totals, row.by_class.as_ref().zip(classes));
         Some(Number {
             interval: (*row.measures.get(at)?)?,
             at_least: row.measures_at_least.contains(&at),
-            percentile,
+            has_values_beyond,
         })
     }
 
@@ -129,26 +133,6 @@ impl Condition {
     }
 }
 
-/// The percentile in `row`, with an interval that allows for [more noise](NOISE_FOR_A_LIMIT) and not for chance.
-fn with_more_noise(
-    formula: &Formula,
-    report: &ReleaseReport,
-    row: &LabelledRow,
-    classes: Option<&Classes>,
-) -> Option<Interval> {
-    let totals = Vec::from_iter(row.estimates.iter().zip(&report.columns).map(|(count, column)| Total {
-        value: count.value as f64,
-        variance: NOISE_FOR_A_LIMIT * column.standard_deviation.powi(2),
-        cap: 0.0,
-    }));
-    match row.by_class.clone().zip(classes) {
-        Some((by_class, classes)) => {
-            by_class.noisier(NOISE_FOR_A_LIMIT).measure(formula, classes, &totals, None)
-        }
-        None => query::estimate(formula, &totals, report.slots, &row.labels),
-    }
-}
-
 impl Readings {
     pub(super) fn was_read_for(&self, condition: usize) -> bool {
         self.numbers.contains_key(&condition)
@@ -163,8 +147,8 @@ impl Readings {
         let (slots, threshold) = (self.slots, self.threshold);
         self.cohorts.iter().zip(self.numbers.get(&condition).into_iter().flatten()).filter_map(
             move |(labels, number)| {
-                let Number { interval, at_least, percentile } = (*number)?;
-                Some((&labels[..], Reading { slots, interval, at_least, percentile, threshold }))
+                let Number { interval, at_least, has_values_beyond } = (*number)?;
+                Some((&labels[..], Reading { slots, interval, at_least, has_values_beyond, threshold }))
             },
         )
     }

@@ -24,8 +24,11 @@ pub(super) fn alert(
     let Episode { found: Reading { slots, interval, at_least, .. }, against, ended, .. } = episode;
     let named = release.dimensions.iter().zip(labels).map(|(name, value)| format!("{name} {value}"));
     let cohort = if labels.is_empty() { "all phones".into() } else { Vec::from_iter(named).join(", ") };
+    let tells_apart =
+        |digits: &i32| condition.in_words(interval.value, *digits) != condition.in_words(against, *digits);
+    let digits = (3..12).find(tells_apart).unwrap_or(3);
     let [value, low, high, other] =
-        [interval.value, interval.low, interval.high, against].map(|it| condition.in_words(it));
+        [interval.value, interval.low, interval.high, against].map(|it| condition.in_words(it, digits));
     let time =
         Timestamp::from_second(slots.end.time() as i64).unwrap_or_default().strftime("%Y-%m-%d %H:%M UTC");
     let at_least = if at_least { "at least " } else { "" };
@@ -72,17 +75,17 @@ impl Condition {
         let (name, at) = (&self.watch.of, if self.watch.or_equal { "at or " } else { "" });
         match self.watch.when {
             When::Rises => format!("{name} has risen"),
-            When::Above(limit) => format!("{name} is {at}over {}", self.in_words(limit)),
-            When::Below(limit) => format!("{name} is {at}under {}", self.in_words(limit)),
+            When::Above(limit) => format!("{name} is {at}over {}", self.in_words(limit, 12)),
+            When::Below(limit) => format!("{name} is {at}under {}", self.in_words(limit, 12)),
             When::NewDomain => "a domain is new".into(),
         }
     }
 
-    /// To three digits, or to the unit.
-    fn in_words(&self, number: f64) -> String {
+    /// To so many `digits`, or to the unit.
+    fn in_words(&self, number: f64, digits: i32) -> String {
         let is_rate = self.formula.as_ref().is_some_and(Formula::is_rate);
         let (number, unit) = if is_rate { (100.0 * number, "%") } else { (number, "") };
-        let scale = 10_f64.powi((2 - number.abs().max(1e-6).log10().floor() as i32).max(0));
+        let scale = 10_f64.powi((digits - 1 - number.abs().max(1e-6).log10().floor() as i32).max(0));
         format!("{}{unit}", (number * scale).round() / scale)
     }
 }

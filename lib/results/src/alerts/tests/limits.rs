@@ -205,3 +205,28 @@ fn a_cohort_that_is_withheld_between_two_outbreaks_has_an_alert_for_each() {
     assert_eq!(days(&watched), [(0, Some(2)), (5, None)]);
     assert_ne!(watched.alerts[0].id, watched.alerts[1].id);
 }
+
+#[test]
+fn an_alerts_text_gives_the_limit_as_it_was_written_and_a_number_that_differs_from_it() {
+    let job = job("n < 99.99%", WARNED);
+    let found = watch(&[&job], &[reading(&job, day(0), [0.9996, 0.99955, 0.99965])]).alerts;
+    assert!(found[0].text.contains("is under 99.99% for all phones. It was 99.96% "), "{found:?}");
+}
+
+#[test]
+fn a_percentile_in_classes_fires_on_the_side_where_its_values_are() {
+    let schema =
+        "table = [{ name = 'scans' }]\ncolumn = [{ name = 'ms', of = 'scans', from = 0, to = 60000 }]";
+    for (alert, fires) in [("n > 500", true), ("n < 30000", true), ("n < 500", false), ("n > 30000", false)] {
+        let sql = sql(alert, "PERCENTILE_CONT(ms, 0.5) AS n FROM scans");
+        let job = query::compile("a", &sql, &schema.parse().unwrap(), Slot(FIRST))
+            .unwrap()
+            .check_for(false)
+            .unwrap();
+        let classes = Notes::of(&job).classes.unwrap();
+        let class = classes.edges.partition_point(|it| *it <= 2500) / classes.buckets;
+        let rows = vec![Row { cohort: (class as u64).into(), values: vec![100_000; 1 + job.counters.len()] }];
+        let watched = watch(&[&job], &[report(&job, day(0), rows, Context::default())]);
+        assert_eq!(watched.alerts.len(), usize::from(fires), "{alert}");
+    }
+}
