@@ -22,26 +22,30 @@ from make_format_2_fixture import CORES, FOLDER, change_settings
 COMMIT = "259f7c71"
 
 
+def fill(site: LocalDeployment, commit: str, options: str) -> None:
+    seen = site.folder / "seen"
+    site.set_clock(DAY_0 + 20 * HOUR, 0)
+    site.tally(f"init --address {ADDRESS} --test-clock clock.json {options}")
+    site.start()
+    site.insist(f"build publish --commit {commit}")
+    publish(site)
+    site.install_phones(CROWD + KEPT_PHONES)
+    change_settings(site)
+    play_day(site, 1, CROWD + KEPT_PHONES)
+    site.insist("job retire retired")
+    site.insist("model retire 1")
+    play_day(site, 2, CROWD + KEPT_PHONES)
+    play_day(site, 3, CROWD)
+    leave_phones(site)
+    keep_releases(site)
+    (seen / "config.json").write_bytes(site.insist("config show --json"))
+    (seen / "entries.json").write_bytes(site.insist("audit entries --json"))
+
+
 def make(core: str) -> None:
-    seen = FOLDER / core / "seen"
-    seen.mkdir(parents=True)
+    (FOLDER / core / "seen").mkdir(parents=True)
     with LocalDeployment(FOLDER / core, *released(COMMIT)) as site:
-        site.set_clock(DAY_0 + 20 * HOUR, 0)
-        site.tally(f"init --address {ADDRESS} --test-clock clock.json --core {core}")
-        site.start()
-        site.insist(f"build publish --commit {COMMIT}")
-        publish(site)
-        site.install_phones(CROWD + KEPT_PHONES)
-        change_settings(site)
-        play_day(site, 1, CROWD + KEPT_PHONES)
-        site.insist("job retire retired")
-        site.insist("model retire 1")
-        play_day(site, 2, CROWD + KEPT_PHONES)
-        play_day(site, 3, CROWD)
-        leave_phones(site)
-        keep_releases(site)
-        (seen / "config.json").write_bytes(site.insist("config show --json"))
-        (seen / "entries.json").write_bytes(site.insist("audit entries --json"))
+        fill(site, COMMIT, f"--core {core}")
 
 
 def kept_files(core: str) -> list[str]:
