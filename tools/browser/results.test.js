@@ -24,23 +24,17 @@ browse("equal models are not shown as different because one has more cohorts, or
   await see(page, "These are worked out from counts");
 });
 
-browse("two models' counts are not called usable, and lead to a job that divides by each model's own phones", async (page) => {
+browse("two models' counts are not called usable", async (page) => {
   const lead = page.getByRole("region", { name: "The answer" });
   for (const count of ["share", "percent"]) {
     await open(page, "rates", { count });
     await see(lead, new RegExp(`^${count}`));
-    assert.doesNotMatch(await lead.innerText(), /more phones|Ask what/);
+    assert.doesNotMatch(await lead.innerText(), /more phones/);
   }
   for (const count of ["n", "n_per_1000", "n_per_1000_"]) {
     await open(page, "rates", { count });
     await see(lead, /^Use with care: .*a model that runs on more phones has more of it/);
   }
-  await lead.getByRole("link", { name: "Ask what share of each model’s phones have warnings" }).click();
-  await see(page, "Cost to a phone");
-  assert.match(await page.getByLabel("SQL").inputValue(), /COUNTIF\(warnings_seen > 0\) \/ COUNT\(\*\).*GROUP BY model_version/s);
-  await page.getByLabel("Name").fill("edited");
-  await page.reload();
-  assert.equal(await page.getByLabel("Name").inputValue(), "edited");
 });
 
 browse("every heading and control says what the numbers below it are", async (page) => {

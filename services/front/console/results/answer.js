@@ -1,7 +1,7 @@
 // What a page of results leads with: the chosen number, and one line on whether it can be used.
 
 import { aside, fact, facts, h } from "../dom.js";
-import { parsed, span } from "../words.js";
+import { span } from "../words.js";
 import { describe, figures } from "./states.js";
 import { difference, growsWithPhones, total } from "./totals.js";
 
@@ -25,8 +25,6 @@ export function answer({ job, release, metric, series, filter, dimensions }, nam
   const chosen = dimensions.map((/** @type {{ at: number }} */ { at }) => filter[at]).filter(Boolean);
   const isOfUnequalFleets = lines.length === 2 && growsWithPhones(metric);
   const [tone, verdict] = usability(totals, isOfUnequalFleets);
-  const table = parsed(job.question).from;
-  const forEachPhone = isOfUnequalFleets && /^\w+$/.test(table) && table !== "check_ins";
   return h(
     "section",
     { class: "card answer", "aria-label": "The answer" },
@@ -36,7 +34,6 @@ export function answer({ job, release, metric, series, filter, dimensions }, nam
       change && fact("Difference", ...changed(change)),
     ),
     h("p", { class: `banner ${tone}` }, verdict),
-    forEachPhone && h("a", { href: `#/new?by-model=${table}` }, `Ask what share of each model’s phones have ${table}`),
   );
 }
 
