@@ -6,7 +6,7 @@ use crate::{
     call::{Known, Line},
 };
 
-/// One process's dealings with one register. It becomes a [`Machine`](crate::Machine) by one of its last four methods.
+/// One process's dealings with one register. It becomes a [`Machine`](crate::Machine) by one of its last five public methods.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Caller {
     pub(crate) seats: Seats,
@@ -95,9 +95,15 @@ impl Caller {
         TakeOver::outbid(self.next(), process)
     }
 
+    /// Takes over from this process itself, under the ballot [after](Ballot::next) the `last` that it tried, so that it may begin
+    /// a shorter list. It is refused if anyone else has taken over meanwhile.
+    pub fn renew(self, last: Ballot) -> TakeOver {
+        TakeOver::under(self.next(), last.next())
+    }
+
     /// Stops every writer for good, and learns how far they got.
     pub fn fence(self) -> TakeOver {
-        TakeOver::fence(self.next())
+        TakeOver::under(self.next(), Ballot::FENCE)
     }
 
     /// Learns how far the register has got, and disturbs nobody.

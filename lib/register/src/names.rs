@@ -187,4 +187,11 @@ impl Ballot {
     pub fn first(process: ProcessId) -> Self {
         Self { number: 0, process }
     }
+
+    /// The very next in order, so it outbids nobody who has outbid this one. Other callers draw their 64 bits at random, and
+    /// so are no likelier to have it than to have this one.
+    pub fn next(self) -> Self {
+        let (process, carry) = self.process.0.overflowing_add(1);
+        Self { number: self.number.saturating_add(carry.into()), process: ProcessId(process) }
+    }
 }

@@ -27,8 +27,8 @@ impl TakeOver {
         Self { caller, phase: Phase::Looking(process, Default::default()) }
     }
 
-    pub(crate) fn fence(caller: Caller) -> Self {
-        Self { phase: Phase::asking(&caller, Ballot::FENCE), caller }
+    pub(crate) fn under(caller: Caller, ballot: Ballot) -> Self {
+        Self { phase: Phase::asking(&caller, ballot), caller }
     }
 
     /// Its ballot, once it has chosen one.

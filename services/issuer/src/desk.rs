@@ -9,6 +9,8 @@
 //!
 //! The others are standbys. They copy what is committed, forward their requests, and take over when the votes stand still.
 
+#[cfg(test)]
+mod freezing;
 mod holding;
 mod standing_by;
 
@@ -140,7 +142,10 @@ impl Desk {
                 // Two that each take longer to take over than the other waits must not outbid each other for ever.
                 (is_eager, patience) = match ending {
                     Ending::Forestalled => (false, MAX_SILENT_READS.min(2 * patience)),
-                    Ending::Outbid => (false, SILENT_READS),
+                    Ending::Outbid => {
+                        tracing::info!("another issuer has taken the register over");
+                        (false, SILENT_READS)
+                    }
                     Ending::KeepersChanged => (true, SILENT_READS),
                 };
                 sleep(READ_EVERY * (ProcessId::generate().0 % 100) as u32 / 100).await;
@@ -198,17 +203,20 @@ pub(crate) mod tests {
 
     /// It never runs, so its keepers need not exist.
     pub fn idle_desk(folder: &Path) -> (Clerk, Desk) {
+        Desk::open(folder, idle_setup(folder)).unwrap()
+    }
+
+    pub fn idle_setup(folder: &Path) -> Setup {
         let seat = |byte| register::Seat {
             key: register::PublicKey::of(&[byte; 32]),
             address: register::VACANT.into(),
         };
-        let setup = Setup {
+        Setup {
             keepers: Keepers::of_owner(&[1, 2, 3, 4].map(seat), register::Owner::Issuer, &[0; 32]).unwrap(),
             archive: crate::archive::tests::alone(folder),
             old_copies: None,
             peers: Peers { addresses: Vec::new(), client: transport::Client::plain() },
             chunk_every_bytes: u64::MAX,
-        };
-        Desk::open(folder, setup).unwrap()
+        }
     }
 }

@@ -157,3 +157,23 @@ fn a_hundred_writers_do_not_outgrow_a_slow_keepers_connections_and_their_last_en
     bench.run(&mut writer, &[1, 2, 3]);
     assert_eq!(writer.machine.committed(), Some(end(99)));
 }
+
+#[test]
+fn a_renewal_outbids_its_own_ballot_and_no_successors() {
+    for process in [7, u64::MAX - 1].map(register::ProcessId) {
+        let mut bench = Bench::new(Seats::Four);
+        let mut holder = Driven::new(bench.caller(Name::ISSUER).take_over(process));
+        bench.run(&mut holder, ALL);
+        let first = holder.machine.ballot().unwrap();
+        let mut renewal = Driven::new(bench.caller(Name::ISSUER).renew(first));
+        bench.run(&mut renewal, ALL);
+        let second = renewal.machine.into_leader().ballot();
+        assert!(second > first, "{second:?} follows {first:?}");
+
+        let mut successor = Driven::new(bench.caller(Name::ISSUER).take_over(register::ProcessId(1)));
+        bench.run(&mut successor, &[1, 2, 3]);
+        let mut renewal = Driven::new(bench.caller(Name::ISSUER).renew(second));
+        bench.run(&mut renewal, ALL);
+        assert_eq!(renewal.machine.refusal(), successor.machine.ballot().map(Refusal::Outbid));
+    }
+}

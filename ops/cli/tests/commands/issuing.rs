@@ -182,7 +182,7 @@ impl Office {
             let said =
                 self.site.run("status").err().filter(|said| said.contains("`accounts` have been replaced"));
             let answer = self.post(credential.clone(), DAY, request.to_vec()).await;
-            assert!(matches!(answer, Err(0 | 503)), "the old credentials work again");
+            assert_undecided(answer);
             said
         })
         .await;
@@ -275,4 +275,11 @@ async fn until<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
         }
     };
     timeout(PATIENCE, persist).await.expect("it happens in time")
+}
+
+/// Demands that an issuer which must not serve has given no final answer.
+#[track_caller]
+fn assert_undecided(answer: Result<Bytes, u16>) {
+    let status = answer.map_or_else(|status| status, |_| 200);
+    assert!(matches!(status, 0 | 503), "it answers {status}, and not 503; a 200 is a token too many");
 }

@@ -27,7 +27,7 @@ const HEED_KEEPERS_AFTER: Duration = Duration::from_secs(2);
 
 /// Why we do not hold the register.
 pub(super) enum Ending {
-    /// Another issuer outbid us before we had committed anything.
+    /// Another issuer outbid us at our first ballot, before we had committed anything.
     Forestalled,
     Outbid,
     /// Other processes answer than the ones that we count.
@@ -39,7 +39,8 @@ impl Book {
     pub(super) async fn hold(&mut self, mut list: List, queue: &mut Queue) -> Result<(List, Ending)> {
         // A peer that has had our copy relies on our taking over afterwards, if at all.
         self.offer.send_replace(None);
-        let mut archiving = JoinSet::new();
+        // Once it has won a ballot, it only renews that. To look for the highest again would outbid a successor that works.
+        let (mut archiving, mut ballot) = (JoinSet::new(), None);
         loop {
             let sighting = self.sighting.borrow_and_update().clone();
             let (mut caller, mut counts_all) =
@@ -54,15 +55,20 @@ impl Book {
                 // Once a snapshot is complete, the next ballot can count every process that it names.
                 self.sighting.mark_changed();
             }
-            let mut taking = self.keepers.take_over(caller);
+            let (mut taking, outbid) = match ballot {
+                None => (self.keepers.take_over(caller), Ending::Forestalled),
+                Some(last) => (self.keepers.drive(caller.renew(last)), Ending::Outbid),
+            };
+            ballot = ballot.and(taking.machine.ballot());
             let found = match self.wait_for(&mut taking, TakeOver::outcome).await {
                 Ok(found) => found,
                 Err(Ending::KeepersChanged) if counts_all => continue,
                 // One that we count may be down for good. With our peers' copies we could count the others.
                 Err(Ending::KeepersChanged) => return Ok((list, Ending::KeepersChanged)),
-                Err(_) => return Ok((list, Ending::Forestalled)),
+                Err(_) => return Ok((list, outbid)),
             };
             let mut leader = taking.into_leader();
+            ballot = Some(leader.machine.ballot());
             let mut snapshot = self.contents.clone();
             snapshot.add(Contents::of(leader.machine.list().entries(0))?);
             if let (None, Some(old_copies)) = (found.vote, &self.old_copies) {
@@ -76,13 +82,12 @@ impl Book {
             match self.wait_for(&mut leader, Leader::outcome).await {
                 Ok(_) => self.contents = snapshot,
                 Err(Ending::KeepersChanged) => continue,
-                Err(_) => return Ok((list, Ending::Forestalled)),
+                Err(_) => return Ok((list, outbid)),
             }
             self.write_snapshot().await?;
             let ending = self.answer(&mut leader, queue, &mut archiving).await?;
             list = leader.machine.list().clone();
             if let Some(Ending::Outbid) = ending {
-                tracing::info!("another issuer has taken the register over");
                 return Ok((list, Ending::Outbid));
             }
         }

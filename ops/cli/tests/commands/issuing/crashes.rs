@@ -185,7 +185,7 @@ async fn an_issuer_whose_disk_goes_back_with_a_keepers_forgets_nobody() {
     before.iter().for_each(Backup::restore);
     [harmed, absent, issuer].iter().for_each(|node| node.start().unwrap());
     let meanwhile = timeout(Duration::from_secs(5), office.ask("zoe", DAY, &second)).await;
-    assert!(!matches!(meanwhile, Ok(Ok(_))), "a second token, while the last copies were away");
+    assert!(!matches!(meanwhile, Ok(Ok(_))), "while the last copies were away: {meanwhile:?}");
     slow.start().unwrap();
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
@@ -276,7 +276,7 @@ async fn an_issuer_signs_while_the_ledger_is_down_and_forgets_nobody_if_it_then_
     // The two witnesses that answer know nothing of the account.
     replicas.iter().chain(&[absent, harmed, issuer]).for_each(|node| node.start().unwrap());
     let meanwhile = timeout(Duration::from_secs(3), office.ask("zoe", DAY, &second)).await;
-    assert!(!matches!(meanwhile, Ok(Ok(_))), "a second token, while the last copies were away");
+    assert!(!matches!(meanwhile, Ok(Ok(_))), "while the last copies were away: {meanwhile:?}");
     [slow, slower].iter().for_each(|node| node.start().unwrap());
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));

@@ -63,7 +63,7 @@ async fn an_issuer_is_replaced_while_it_is_frozen(bad_disks: bool) {
             let said =
                 office.site.run("status").err().filter(|said| said.contains("another issuer has taken over"));
             let answer = office.post(credential.clone(), DAY, second.clone()).await;
-            assert!(matches!(answer, Err(0 | 503)), "a second token");
+            assert_undecided(answer);
             said
         })
         .await;
@@ -77,7 +77,7 @@ async fn an_issuer_is_replaced_while_it_is_frozen(bad_disks: bool) {
     assert!(office.ask("eve", DAY, &first).await.is_ok());
     new.process.resume();
     let answer = until(async || new.answer(&office, "eve", &second).await).await;
-    assert!(matches!(answer.as_u16(), 409 | 503), "a second token");
+    assert!(matches!(answer.as_u16(), 409 | 503), "eve's second request gets {answer}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -104,7 +104,7 @@ async fn of_two_issuers_that_start_at_once_one_serves_and_no_account_gets_two_to
         let credential = office.cluster.deployment().credential(&account).unwrap();
         let (one, other) =
             tokio::join!(office.post(credential, DAY, first.clone()), spare.signs(office, &account, &second));
-        assert!(!(one.is_ok() && other), "a second token");
+        assert!(!(one.is_ok() && other), "both issuers have signed for {account}");
         served.fetch_add(usize::from(one.is_ok() || other), Relaxed);
     };
     until(async || {

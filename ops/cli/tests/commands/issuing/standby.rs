@@ -168,12 +168,8 @@ async fn an_issuer_misses_a_token_that_the_keepers_forget(absent_one_held: bool,
     absent.resume();
 
     let credential = office.cluster.deployment().credential("zoe").unwrap();
-    let ask = async || {
-        assert!(
-            matches!(office.post_at(absent, credential.clone(), DAY, second.clone()).await, Err(0 | 503)),
-            "a second token"
-        )
-    };
+    let ask =
+        async || assert_undecided(office.post_at(absent, credential.clone(), DAY, second.clone()).await);
     tokio::join!(office.until_status_says(absent, "every other issuer"), ask());
     // Each waits for longer than a standby does before it takes over.
     ask().await;
@@ -268,7 +264,7 @@ async fn a_standby_that_counts_only_three_keepers_takes_over_with_those_and_with
     // Each waits for longer than a standby does before it takes over.
     for _ in 0..3 {
         let answer = office.post_at(standby, credential.clone(), DAY, second.clone()).await;
-        assert!(matches!(answer, Err(0 | 503)), "a second token");
+        assert_undecided(answer);
     }
     office.cluster.start_all().unwrap();
     assert_eq!(office.ask_at(standby, "eve", DAY, &second).await.err(), Some(409), "a second token");
