@@ -37,11 +37,19 @@ pub fn syncs_of_this_thread(sync: impl Fn(File) -> io::Result<Reply> + Send + 's
 /// From now on, in this thread and all that it starts, the byte of `file` at `offset` cannot be read. A `pread` that covers it gives
 /// `EIO`, and so does any `read` of the file. That is what ext4 does with a block whose write has failed.
 pub fn fail_reads_of_this_thread(file: &Path, offset: u64) -> io::Result<()> {
+    fail_reads_of_this_thread_while(file, move |range| range.contains(&offset))
+}
+
+/// The same, for each read of which `fails` says so. It is given the range of a `pread`, and for a `read` the whole file.
+pub fn fail_reads_of_this_thread_while(
+    file: &Path,
+    fails: impl Fn(std::ops::Range<u64>) -> bool + Send + 'static,
+) -> io::Result<()> {
     let file = file.canonicalize()?;
     calls_of_this_thread(&[libc::SYS_read, libc::SYS_pread64], move |descriptor, call| {
         let [_, _, count, at, ..] = call.args;
-        let covers = i64::from(call.nr) == libc::SYS_read || (at..at + count).contains(&offset);
-        if covers && descriptor.read_link().is_ok_and(|it| it == file) {
+        let range = if i64::from(call.nr) == libc::SYS_read { 0..u64::MAX } else { at..at + count };
+        if fails(range) && descriptor.read_link().is_ok_and(|it| it == file) {
             Reply::Failure
         } else {
             Reply::AsUsual

@@ -22,7 +22,9 @@ use std::{
 
 pub use crate::{
     image::{Image, Survivors},
-    intercept::{fail_reads_of_this_thread, fill_disk_of_this_thread, step_through},
+    intercept::{
+        fail_reads_of_this_thread, fail_reads_of_this_thread_while, fill_disk_of_this_thread, step_through,
+    },
     slow::{SlowDisk, Speed},
 };
 use crate::{intercept::Reply, platter::Platter};

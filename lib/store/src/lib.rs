@@ -2,6 +2,7 @@
 //!
 //! - A put returns once the bytes would survive a power cut. After an error they may still be stored: send them again.
 //! - A get gives what was put, or nothing, or an error. What it finds damaged is absent from then on, until it is put again.
+//!   What it cannot read is never absent.
 //! - A list names only what would survive a power cut.
 //!
 //! A store knows nothing of fences, writers or the ledger, and cannot tell that its disk is an old copy. [`routes`]
@@ -136,7 +137,12 @@ impl Store {
         self.with_log(&self.0.readers, reading.segment, move |log| log.excerpt(&reading)).await
     }
 
-    /// Which of a segment's batches are here.
+    /// Which of a segment's batches can be read just now. It does not show that any other is absent.
+    pub async fn list_readable_batches(&self, segment: SegmentId) -> Result<Listing, Error> {
+        self.with_log(&self.0.listers, segment, Log::list_readable).await
+    }
+
+    /// Which of a segment's batches are here. It fails while any block of the segment cannot be read.
     pub async fn list_batches(&self, segment: SegmentId) -> Result<Listing, Error> {
         self.with_log(&self.0.listers, segment, Log::list).await
     }

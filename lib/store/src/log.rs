@@ -2,6 +2,8 @@
 //!
 //! A process never writes to a file of an earlier process, nor to one in which a write has failed. It reads a
 //! segment's files when the segment is first used, so a start takes no longer for all that is stored.
+//!
+//! A block that could not be read may hold any batch. So only a [`Whole`] index can show that one is absent.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,6 +37,8 @@ pub(crate) struct Log {
     tail: Mutex<Option<Tail>>,
     /// Never held while the disk works.
     index: Mutex<Index>,
+    /// Held while the unread blocks are tried again, which can take seconds for each.
+    rereading: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -47,9 +51,14 @@ struct Index {
     /// Only of durable records.
     places: BTreeMap<(Ballot, u64), Place>,
     outlines: Outlines,
+    /// The blocks whose last read failed.
+    unread: BTreeSet<Place>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+/// An index for which every block has been read.
+struct Whole<'a>(MutexGuard<'a, Index>);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
     file: u32,
     offset: u64,
@@ -64,7 +73,7 @@ struct Tail {
 
 impl Log {
     pub fn new(folder: Arc<Folder>, segment: SegmentId) -> Self {
-        Self { folder, segment, tail: Mutex::default(), index: Mutex::default() }
+        Self { folder, segment, tail: Mutex::default(), index: Mutex::default(), rereading: Mutex::default() }
     }
 
     pub fn find_all(folder: &Arc<Folder>) -> anyhow::Result<BTreeMap<SegmentId, Self>> {
@@ -97,6 +106,8 @@ impl Log {
             if first.offset == 0 {
                 self.discard(first.file);
             }
+            // A block whose write has failed may never be readable, and the next process could not tell that it holds nothing.
+            _ = tail.file.set_len(first.offset);
         })?;
         *held = Some(tail);
         let outlines = Vec::from_iter(batches.iter().filter_map(|(name, bytes)| Outline::of(*name, bytes)));
@@ -107,6 +118,14 @@ impl Log {
     }
 
     pub fn get(&self, name: BatchName) -> Result<Option<Bytes>, Error> {
+        match self.get_if_indexed(name)? {
+            None if self.whole_index()?.0.places.contains_key(&key(&name)) => self.get_if_indexed(name),
+            found => Ok(found),
+        }
+    }
+
+    /// `None` does not show that it is absent.
+    pub fn get_if_indexed(&self, name: BatchName) -> Result<Option<Bytes>, Error> {
         let Some(place) = self.loaded_index()?.places.get(&key(&name)).copied() else { return Ok(None) };
         let path = self.folder.path_of(self.stem(place.file));
         let file = unless_missing(File::open(&path))?;
@@ -150,10 +169,12 @@ impl Log {
     }
 
     pub fn list(&self) -> Result<Listing, Error> {
-        let index = self.loaded_index()?;
-        let mut listing = Listing::from_iter(index.places.keys().copied());
-        listing.is_firsthand = index.is_firsthand;
-        Ok(listing)
+        Ok(self.whole_index()?.0.listing())
+    }
+
+    /// There may be more, in blocks that cannot be read.
+    pub fn list_readable(&self) -> Result<Listing, Error> {
+        self.list().or_else(|_| Ok(self.loaded_index()?.listing()))
     }
 
     /// Notes that this process has stored the first batch for the segment's opener.
@@ -172,6 +193,7 @@ impl Log {
             index.is_firsthand = false;
             index.files.remove(&number);
             index.places.retain(|_, place| place.file != number);
+            index.unread.retain(|place| place.file != number);
         }
         Ok(self.folder.sync()?)
     }
@@ -179,6 +201,42 @@ impl Log {
     /// Reads the files of earlier processes, if that is still to do.
     pub fn load(&self) -> Result<(), Error> {
         self.loaded_index().map(drop)
+    }
+
+    /// Tries the unread blocks again, and fails unless all can now be read. Appends go on meanwhile.
+    fn whole_index(&self) -> Result<Whole<'_>, Error> {
+        let mut failure = "it is being tried again".to_owned();
+        if !self.loaded_index()?.unread.is_empty()
+            && let Ok(_turn) = self.rereading.try_lock()
+        {
+            let unread = lock(&self.index).unread.clone();
+            for place in unread {
+                _ = self.reread(place).inspect_err(|error| failure = error.to_string());
+            }
+        }
+        let index = lock(&self.index);
+        let Some(Place { file, offset }) = index.unread.first().copied() else { return Ok(Whole(index)) };
+        let (path, count) = (self.folder.path_of(self.stem(file)), index.unread.len());
+        Err(Error::Failed(format!(
+            "it cannot read {count} blocks of a segment, the first at byte {offset} of {} ({failure})",
+            path.display()
+        )))
+    }
+
+    fn reread(&self, place: Place) -> io::Result<()> {
+        let file = unless_missing(File::open(self.folder.path_of(self.stem(place.file))))?;
+        let found = file.map(|file| read_record(&file, place.offset)).transpose()?.flatten();
+        let found = found.filter(|(name, _)| name.segment == self.segment);
+        let outline = found.as_ref().and_then(|(name, bytes)| Outline::of(*name, bytes));
+        let mut index = lock(&self.index);
+        // The segment may have been deleted meanwhile.
+        if index.unread.remove(&place)
+            && let Some((name, _)) = found
+        {
+            index.places.entry(key(&name)).or_insert(place);
+            index.outlines.extend(outline);
+        }
+        Ok(())
     }
 
     fn loaded_index(&self) -> Result<MutexGuard<'_, Index>, Error> {
@@ -209,7 +267,10 @@ impl Log {
         let (length, mut offset) = (file.metadata()?.len(), 0);
         while offset < length {
             let found = read_record(&file, offset).unwrap_or_else(|error| {
-                tracing::warn!("cannot read {} at byte {offset}: {error}", path.display());
+                if index.unread.last().is_none_or(|last| last.file != number) {
+                    tracing::warn!("cannot read {} at byte {offset}: {error}", path.display());
+                }
+                index.unread.insert(Place { file: number, offset });
                 None
             });
             let Some((name, bytes)) = found.filter(|(name, _)| name.segment == self.segment) else {
@@ -240,6 +301,14 @@ impl Log {
 
     fn stem(&self, number: u32) -> String {
         format!("{}-{number}", to_hex(&self.segment))
+    }
+}
+
+impl Index {
+    fn listing(&self) -> Listing {
+        let mut listing = Listing::from_iter(self.places.keys().copied());
+        listing.is_firsthand = self.is_firsthand;
+        listing
     }
 }
 

@@ -88,7 +88,7 @@ impl Queue {
             return Err(Error::Full);
         }
         // A copy that cannot be read is written again.
-        let durable = self.log.get(put.name).ok().flatten();
+        let durable = self.log.get_if_indexed(put.name).ok().flatten();
         if let Some(earlier) = durable.as_ref().or(new.get(&put.name)) {
             return if *earlier == put.bytes { Ok(durable.is_none()) } else { Err(Error::Conflict) };
         }

@@ -321,7 +321,7 @@ fn a_list_is_firsthand_only_from_the_process_that_the_opener_reached_and_until_i
 }
 
 #[test]
-fn an_unreadable_block_costs_only_its_batch() {
+fn an_unreadable_block_costs_only_its_batch_and_is_never_taken_for_an_absent_one() {
     let folder = tempdir().unwrap();
     run(folder.path(), async |store| {
         for index in 0..3 {
@@ -329,7 +329,42 @@ fn an_unreadable_block_costs_only_its_batch() {
         }
     });
     power_cut::fail_reads_of_this_thread(&files(folder.path(), "batches")[0], 2 * BLOCK as u64).unwrap();
-    assert_eq!(run(folder.path(), async |store| held(&store, 1).await), [0, 2]);
+    run(folder.path(), async |store| {
+        let (unread, listing) = (store.get_batch(name(1, 1)).await, store.list_batches(segment(1)).await);
+        assert!(matches!(unread, Err(Error::Failed(_))), "{unread:?}");
+        assert!(matches!(listing, Err(Error::Failed(_))), "{listing:?}");
+        let readable = store.list_readable_batches(segment(1)).await.unwrap();
+        assert_eq!(Vec::from_iter(readable.runs().flat_map(|(_, run)| run)), [0, 2]);
+        for index in [1, 3] {
+            put(&store, name(1, index)).await.unwrap();
+        }
+        for name in (0..4).map(|index| name(1, index)) {
+            assert!(store.get_batch(name).await == Ok(Some(bytes(name))), "{name:?} is not whole");
+        }
+        store.delete_segment(segment(1)).await.unwrap();
+        assert_eq!(store.get_batch(name(1, 1)).await, Ok(None));
+    });
+}
+
+#[test]
+fn batches_that_could_not_be_read_at_the_start_are_found_once_the_disk_works_again() {
+    let folder = tempdir().unwrap();
+    run(folder.path(), async |store| {
+        for index in 0..5 {
+            put(&store, name(1, index)).await.unwrap();
+        }
+    });
+    let is_failing = Arc::new(AtomicBool::new(true));
+    let (file, fails) = (files(folder.path(), "batches").remove(0), is_failing.clone());
+    power_cut::fail_reads_of_this_thread_while(&file, move |_| fails.load(SeqCst)).unwrap();
+    run(folder.path(), async |store| {
+        put(&store, name(1, 5)).await.unwrap();
+        let unread = store.get_batch(name(1, 4)).await;
+        is_failing.store(false, SeqCst);
+        assert_eq!(held(&store, 1).await, [0, 1, 2, 3, 4, 5]);
+        assert_eq!(store.get_batch(name(1, 6)).await, Ok(None));
+        assert!(matches!(unread, Err(Error::Failed(_))), "{unread:?}");
+    });
 }
 
 #[test]

@@ -222,7 +222,7 @@ async fn copy_batches(
             return Ok(());
         }
     }
-    let ours = node.store.list_batches(id).await?;
+    let ours = node.store.list_readable_batches(id).await?;
     let lacking =
         Vec::from_iter(batches_in(id, &theirs).filter(|name| !ours.contains(name.ballot, name.index)));
     let copy = |name: BatchName| async move {

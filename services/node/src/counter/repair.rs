@@ -47,7 +47,9 @@ pub(super) async fn keep_scrubbing(node: &Node) {
         sleep(node.silence() * SILENCES_PER_SCRUB).await;
         scrub_files(node).await;
         for segment in node.store.list_segments() {
-            for name in batches_in(segment, &node.store.list_batches(segment).await.unwrap_or_default()) {
+            for name in
+                batches_in(segment, &node.store.list_readable_batches(segment).await.unwrap_or_default())
+            {
                 _ = node.store.get_batch(name).await;
             }
         }
