@@ -408,10 +408,21 @@ impl Survey {
     /// The group `id` of the topology.
     pub fn group(&self, id: GroupId) -> Result<Group> {
         let group = self.groups()?.into_iter().find(|group| group.id == id);
+        if group.is_none() {
+            self.require_no_further_shard(id)?;
+        }
         group.with_context(|| match self.config.document.groups.contains_key(&id) {
             true => lacks_group(id),
             false => format!("there is no group {id}; `tally group list` shows them"),
         })
+    }
+
+    /// A group's further shards have numbers too, but no machines of their own.
+    pub(crate) fn require_no_further_shard(&self, id: GroupId) -> Result<()> {
+        let home = self.home_of(id);
+        let is_shard = home != id && self.config.document.groups.contains_key(&id);
+        ensure!(!is_shard, "{id} is a shard of group {home}, and no group of its own; name group {home}");
+        Ok(())
     }
 
     /// Fails if one of `groups` runs, and all that would be left are down. If their drain `is_hurried`, one that waits for a later

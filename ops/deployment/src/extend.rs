@@ -187,3 +187,12 @@ pub(crate) fn groups_of(topology: &Topology) -> BTreeMap<GroupId, configuration:
     };
     topology.shards().into_iter().map(entry).collect()
 }
+
+/// The groups that are home to a shard of `document`, and that `topology` lacks.
+pub(crate) fn unknown_groups(
+    topology: &Topology,
+    document: &configuration::Document,
+) -> impl Iterator<Item = GroupId> {
+    let known = groups_of(topology);
+    document.groups.keys().map(|shard| document.home_of(*shard)).filter(move |id| !known.contains_key(id))
+}

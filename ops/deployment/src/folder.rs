@@ -99,7 +99,7 @@ impl Deployment {
         Ok(issuer::credential(&self.accounts_seed()?, account.as_bytes()))
     }
 
-    /// The relays in its topology, as `host:port`.
+    /// The relays that its phones use, as `host:port`.
     pub fn relays(&self) -> Result<Vec<String>> {
         self.read_addresses(RELAYS)
     }

@@ -15,8 +15,8 @@ use crate::{
     authority::Authority,
     extend::Editing,
     files::{SECRET, edit, write, write_toml},
-    folder::{CA_KEY, WITNESSES},
-    moves::{Moves, publish_addresses},
+    folder::CA_KEY,
+    moves::Moves,
     read_toml,
 };
 
@@ -82,7 +82,7 @@ pub fn add_issuer(deployment: &Deployment, name: &str, place: &str) -> Result<()
         ..settings
     };
     write_toml(&folder.config(Role::Issuer), &config)?;
-    issuers.push(node);
+    issuers.push(node.clone());
     for issuer in &issuers {
         let other_issuers =
             issuers.iter().filter(|it| *it != issuer).map(|it| it.address(Service::Status)).collect();
@@ -90,11 +90,7 @@ pub fn add_issuer(deployment: &Deployment, name: &str, place: &str) -> Result<()
             Ok(issuer::Config { other_issuers, ..old })
         })?;
     }
-    publish_addresses(
-        deployment,
-        &editing.topology,
-        crate::plain_text_at_witnesses(&deployment.path().join(WITNESSES))?,
-    )?;
+    deployment.list_issuer(&node)?;
     // Commit point. All the above is done again if it is not reached.
     editing.save()
 }

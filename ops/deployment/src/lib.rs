@@ -53,6 +53,7 @@ mod node;
 mod outside_witness;
 mod probes;
 mod process;
+mod public_lists;
 mod rebuild;
 mod regions;
 mod replace;

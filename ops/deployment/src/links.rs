@@ -11,7 +11,7 @@ use tlog::{Policy, VerifierKey};
 use transport::{Callers, Identity, PlainText, ServerKey};
 use witness_client::{LogKey, Seat};
 
-use crate::{Deployment, Node, Role, Topology, files::edit, moves::publish_addresses, read_toml};
+use crate::{Deployment, Node, Role, Topology, files::edit, read_toml};
 
 /// The public keys of the keepers that run alone, and of the relays.
 pub(crate) const SERVER_KEYS: &str = "admin/server-keys.toml";
@@ -112,7 +112,7 @@ impl Deployment {
                 _ => {}
             }
         }
-        publish_addresses(self, topology, plain_text)
+        self.publish_witnesses(topology, plain_text)
     }
 
     fn server_keys(&self) -> Result<BTreeMap<String, Hash>> {

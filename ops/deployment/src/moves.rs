@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 use anyhow::{Context, Result, bail, ensure};
 use platform::{replace_file, replace_public_file};
 use serde_json::json;
-use transport::{MOVES_FILE, PlainText, Whereabouts};
+use transport::{MOVES_FILE, Whereabouts};
 
 use crate::{
     Deployment, Machine, Node, NodeStatus, Operator, Role, Service, Topology,
@@ -14,7 +14,6 @@ use crate::{
     extend::Editing,
     files::edit,
     folder::{CA_KEY, MOVES, WITNESSES},
-    init::public_addresses,
 };
 
 /// Each `host:port` that was left, and where its service is now. Then their [serial](Whereabouts::serial).
@@ -25,7 +24,11 @@ pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Resul
     let (mut editing, mut moves) = (Editing::begin(deployment)?, Moves::read(deployment)?);
     let machine = editing.topology.machines.iter_mut().find(|machine| machine.name == name);
     let machine = machine.with_context(|| format!("there is no machine named {name}"))?;
+    let mut left = Vec::new();
     for node in machine.nodes() {
+        // A move that was cut short may have listed it somewhere else already.
+        let old = node.address(Service::Main);
+        left.push(Vec::from_iter(moves.0.get(&old).cloned().into_iter().chain([old])));
         for &service in node.role.services() {
             moves.add(node.address(service), node.address_on(address, service))?;
         }
@@ -40,20 +43,10 @@ pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Resul
     }
     moves.write(deployment, &editing.topology)?;
     let plain_text = crate::plain_text_at_witnesses(&deployment.path().join(WITNESSES))?;
-    publish_addresses(deployment, &editing.topology, plain_text)?;
+    deployment.publish_witnesses(&editing.topology, plain_text)?;
+    machine.nodes().iter().zip(&left).try_for_each(|(node, left)| deployment.relist(node, left))?;
     // Commit point. All the above is done again if it is not reached.
     editing.save()
-}
-
-pub(crate) fn publish_addresses(
-    deployment: &Deployment,
-    topology: &Topology,
-    plain_text: PlainText,
-) -> Result<()> {
-    for (name, text) in public_addresses(topology, plain_text)? {
-        replace_public_file(deployment.path().join(name), text.as_bytes())?;
-    }
-    Ok(())
 }
 
 /// Fails if a machine, other than those `named`, has moved and the topology does not know it. To write this folder's moves

@@ -14,8 +14,8 @@ use transport::PlainText;
 use witness_client::StockWitness;
 
 use crate::{
-    Deployment, Machine, MachineFolder, Role, Service, files::write_toml, folder::WITNESSES, read_toml,
-    segments_key::SEGMENTS_KEY, topology::check_name,
+    Deployment, Machine, MachineFolder, Role, Service, Topology, files::write_toml, folder::WITNESSES,
+    read_toml, segments_key::SEGMENTS_KEY, topology::check_name,
 };
 
 const KEY: &str = "witness-key.toml";
@@ -109,6 +109,24 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
     };
     replace_file(path, toml::to_string_pretty(&config)?.as_bytes())?;
     replace_file(folder.description(), toml::to_string_pretty(machine)?.as_bytes())
+}
+
+impl Witnesses {
+    pub(crate) fn text(topology: &Topology, plain_text: PlainText) -> Result<String> {
+        let witnesses = topology.machines.iter().filter(|machine| machine.witness.is_some());
+        let witnesses = witnesses.map(|all| Machine {
+            region: None,
+            keeper: None,
+            ledger: None,
+            aggregator: None,
+            front: None,
+            issuer: None,
+            relay: None,
+            ..all.clone()
+        });
+        let stock_witness = topology.stock_witnesses.clone();
+        Ok(toml::to_string_pretty(&Self { plain_text, machine: witnesses.collect(), stock_witness })?)
+    }
 }
 
 impl Key {

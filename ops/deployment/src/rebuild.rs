@@ -21,6 +21,7 @@ impl Survey {
         if let Ok(group) = self.group(id) {
             return Ok(group);
         }
+        self.require_no_further_shard(id)?;
         let document = &self.config.document;
         let listed =
             document.groups.get(&id).with_context(|| format!("the configuration has no group {id}"))?;

@@ -18,7 +18,7 @@ use transport::{CallError, Callers, Party, RoleToken};
 
 use crate::{
     Deployment, MachineFolder, Node, Operator, Role,
-    extend::{Editing, groups_of},
+    extend::{Editing, unknown_groups},
     folder::OPERATOR,
     lacks_group,
     survey::persist,
@@ -75,12 +75,10 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
         }
     };
     // A group that this folder lacks was never given the new tokens. But it cannot be rebuilt with a revoked one.
-    let (known, present) =
-        (groups_of(&editing.topology), deployment.operator_token()?.callers_of(Party::Ledger));
+    let present = deployment.operator_token()?.callers_of(Party::Ledger);
     let is_revoked = hashes(&present).iter().any(|hash| config.revoked.contains(hash));
-    if !is_revoked && let Some(group) = config.document.groups.keys().find(|group| !known.contains_key(group))
-    {
-        bail!(lacks_group(*group));
+    if !is_revoked && let Some(group) = unknown_groups(&editing.topology, &config.document).next() {
+        bail!(lacks_group(group));
     }
 
     let new = new?;

@@ -21,7 +21,7 @@ use transport::{Bytes, Client, Method, Party, Replicas};
 
 use crate::{
     Deployment, Machine,
-    extend::{Editing, groups_of},
+    extend::{Editing, unknown_groups},
 };
 
 /// Outlasts an election in the ledger, and a restart of all of it.
@@ -132,9 +132,7 @@ impl Survey {
 
     /// The same, for those that `matter`.
     pub(crate) fn require_groups(&self, matter: impl Fn(GroupId) -> bool) -> Result<()> {
-        let known = groups_of(&self.deployment.topology()?);
-        let mut groups = self.config.document.groups.keys().map(|shard| self.home_of(*shard));
-        match groups.find(|id| !known.contains_key(id) && matter(*id)) {
+        match unknown_groups(&self.deployment.topology()?, &self.config.document).find(|id| matter(*id)) {
             Some(id) => bail!(lacks_group(id)),
             None => Ok(()),
         }

@@ -78,7 +78,7 @@ impl<'a> Findings<'a> {
         let is_known =
             |shard: &GroupId| known.contains(shard) || known.contains(&configuration::group_of(*shard));
         let unknown = ledger.weights.keys().chain(&ledger.undrained_groups).find(|it| !is_known(it))?;
-        Some(deployment::lacks_group(*unknown))
+        Some(deployment::lacks_group(configuration::group_of(*unknown)))
     }
 
     fn other_tokens(&self) -> Option<String> {

@@ -317,3 +317,19 @@ fn known_issue_op50_other_roles_cannot_tell_what_the_last_release_retired() {
     restore_machine(&stage, SERVERS[1].0);
     assert!(!first_answer(&stage, &old, SERVERS[1]).is_empty(), "it admits the retired token");
 }
+
+#[test]
+fn tokens_are_rotated_after_a_split_and_the_operators_relay_stays_listed() {
+    let stage = Stage::serving("");
+    let old = stage.site.deployment().operator_token().unwrap();
+    stage.insist("group split 2");
+    stage.site.fails("group rebuild 10000", "is a shard of group 0");
+    let (relays, partners) =
+        (stage.site.path("tally-local/public/relays.txt"), "relay.partner.example:443\n");
+    fs::write(&relays, partners).unwrap();
+    stage.rotate("add");
+    stage.rotate("switch");
+    stage.insist("role-tokens retire");
+    until_revoked(&stage, &old, ("ledger-1", Party::Ledger), "/v1/config");
+    assert_eq!(fs::read_to_string(relays).unwrap(), partners);
+}
