@@ -101,6 +101,17 @@ fn a_slot_that_is_counted_after_a_later_one_leaves_every_release_whole() {
 }
 
 #[test]
+fn a_slot_that_ends_each_enclave_as_it_is_closed_holds_up_no_later_one() {
+    let output = simulator("run 1 3 --scenario deployment --round fatal-slot --jobs 3 --verbose");
+    assert!(output.ends_with("3 passed, 0 failed\n") && output.contains("after a later slot's"), "{output}");
+}
+
+#[test]
+fn a_draft_that_ends_each_enclave_holds_up_no_later_release() {
+    passes("1 3 --scenario deployment --round fatal-draft");
+}
+
+#[test]
 fn a_counter_waits_longer_for_stores_that_all_read_slowly() {
     passes("1 3 --scenario deployment --round slow-reads");
 }

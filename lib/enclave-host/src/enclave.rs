@@ -241,8 +241,17 @@ pub fn out_of_turn() -> io::Error {
     )
 }
 
+/// Whether a call failed because its enclave had ended, before it or during it.
+pub fn is_end(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<Ended>())
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the enclave has stopped, or has not answered for five seconds")]
+struct Ended;
+
 fn ended() -> io::Error {
-    io::Error::other("the enclave has stopped, or has not answered for five seconds; start this node again")
+    io::Error::other(Ended)
 }
 
 fn parse<T: DeserializeOwned>(message: &[u8]) -> io::Result<T> {

@@ -12,7 +12,7 @@ pub mod preparing;
 mod rounds;
 mod shard_state;
 
-pub use enclave::{Call, Enclave, Step, is_refusal, is_unknown_request, out_of_turn};
+pub use enclave::{Call, Enclave, Step, is_end, is_refusal, is_unknown_request, out_of_turn};
 pub use endorsements::Chip;
 pub use inquiries::{Archive, Inquiries};
 pub use keyring::{KeyName, KeyringFile};

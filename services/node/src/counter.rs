@@ -25,6 +25,7 @@ mod report;
 mod retention;
 mod second_uploads;
 mod stores;
+mod suspects;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -70,6 +71,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct Counter {
     agenda: watch::Sender<Arc<Agenda>>,
     turns: Turns,
+    suspects: suspects::Suspects,
     /// A slot has been found to be stuck.
     replan: Notify,
     /// The charged releases whose numbers the ledger lacked when it was last asked.
@@ -107,6 +109,7 @@ impl Default for Counter {
         Self {
             agenda: watch::Sender::default(),
             turns: Turns::default(),
+            suspects: Default::default(),
             replan: Notify::new(),
             unstored: Mutex::default(),
             roots: Mutex::default(),

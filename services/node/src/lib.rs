@@ -4,6 +4,7 @@
 //! that at three of four keepers, and gives receipts. Slots are counted afterwards, as a function of the ledger. See
 //! `docs/segments.md`.
 
+mod absence;
 mod config;
 mod configured;
 mod copies;

@@ -1,4 +1,4 @@
-//! A tap on the socket between each node and its enclave. It notes what went into each checkpoint, and can make a slot uncountable.
+//! A tap on the socket between each node and its enclave. It notes what went into each checkpoint, and can make one slot fail.
 
 use std::{
     collections::BTreeMap,
@@ -17,6 +17,11 @@ use aggregator::{
 use bytes::Bytes;
 use protocol::{Hash, Header, PublicKey, Slot, decode, encode};
 
+use crate::faults::Sabotage;
+
+/// A slot may end so many enclaves, in the time that later slots take to pass it.
+const MAX_ENDS_PER_SLOT: usize = 12;
+
 /// Clones share what they have seen.
 #[derive(Clone, Default)]
 pub struct Tap(Arc<Mutex<Seen>>);
@@ -25,15 +30,39 @@ pub struct Tap(Arc<Mutex<Seen>>);
 struct Seen {
     /// By the sealed manifest of their checkpoint.
     histories: BTreeMap<Bytes, History>,
-    sabotage: Sabotage,
+    sabotage: Option<Saboteur>,
 }
 
-#[derive(Clone, Copy, Default)]
-enum Sabotage {
-    #[default]
-    None,
-    OfTheNextSlot,
-    Of(Slot),
+struct Saboteur {
+    how: Sabotage,
+    /// The first that has come to that step.
+    slot: Option<Slot>,
+    ends: usize,
+    is_passed: bool,
+}
+
+impl Saboteur {
+    /// Whether `request` is to fail.
+    fn strikes(&mut self, request: &Request) -> bool {
+        let slot = match (self.how, request) {
+            (Sabotage::RefuseSections, Request::CountSections(_, sections)) => sections[0].0.slot,
+            (Sabotage::EndAtCheckpoint, Request::Checkpoint { close, .. }) if !close.is_empty() => close[0].1,
+            (Sabotage::EndAtDraft, Request::PrepareRelease { slots, .. }) => slots.start,
+            _ => return false,
+        };
+        *self.slot.get_or_insert(slot) == slot
+    }
+
+    /// Notes that `request` has succeeded.
+    fn hear(&mut self, request: &Request) {
+        let slot = match (self.how, request) {
+            (Sabotage::EndAtDraft, Request::PrepareRelease { slots, .. }) => Some(slots.start),
+            (Sabotage::EndAtDraft, _) => None,
+            (_, Request::Checkpoint { close, .. }) => close.first().map(|it| it.1),
+            _ => None,
+        };
+        self.is_passed |= self.slot.is_some() && slot > self.slot;
+    }
 }
 
 /// All that was done to one of an enclave's states.
@@ -68,7 +97,7 @@ impl Tap {
         let tap = self.clone();
         pass_on(enclave, host, move |lane, message| {
             tap.hear(&mut lock(&work), lane, &message);
-            message
+            Some(message)
         });
         Ok(for_host)
     }
@@ -77,39 +106,38 @@ impl Tap {
         lock(&self.0).histories.get(&manifest.bytes).cloned()
     }
 
-    /// From now on, every enclave refuses the sections of the next slot that any is given.
-    pub fn begin_sabotage(&self) {
-        lock(&self.0).sabotage = Sabotage::OfTheNextSlot;
+    /// From now on, every enclave fails at the next slot that any is given for that step.
+    pub fn begin_sabotage(&self, how: Sabotage) {
+        lock(&self.0).sabotage = Some(Saboteur { how, slot: None, ends: 0, is_passed: false });
     }
 
-    /// Whether a checkpoint has been made of a later slot than that.
+    /// Whether a later slot than that has been through the step.
     pub fn is_sabotage_passed(&self) -> bool {
-        let seen = lock(&self.0);
-        let mut closed = seen.histories.values().flat_map(|history| &history.closed);
-        matches!(seen.sabotage, Sabotage::Of(refused) if closed.any(|(_, slot)| *slot > refused))
+        lock(&self.0).sabotage.as_ref().is_some_and(|it| it.is_passed)
     }
 
     pub fn end_sabotage(&self) {
-        lock(&self.0).sabotage = Sabotage::None;
+        lock(&self.0).sabotage = None;
     }
 
-    /// Returns what the enclave is to get.
-    fn ask(&self, work: &mut Work, lane: u32, message: Bytes) -> Bytes {
+    /// Returns what the enclave is to get, or `None` if it is to end.
+    fn ask(&self, work: &mut Work, lane: u32, message: Bytes) -> Option<Bytes> {
         // A lane's later messages answer the enclave's questions.
         if work.requests.contains_key(&lane) || message.is_empty() {
-            return message;
+            return Some(message);
         }
-        let request = work.requests.entry(lane).or_insert(decode(&message).ok());
-        let Some(Request::CountSections(state, sections)) = request else { return message };
-        let (header, sabotage) = (sections[0].0, &mut lock(&self.0).sabotage);
-        if let Sabotage::OfTheNextSlot = sabotage {
-            *sabotage = Sabotage::Of(header.slot);
-        }
-        match *sabotage {
-            Sabotage::Of(slot) if slot == header.slot => {
-                encode(&Request::CountSections(*state, vec![(header, "nonsense".into())])).into()
+        let (request, mut seen) = (work.requests.entry(lane).or_insert(decode(&message).ok()), lock(&self.0));
+        let (Some(request), Some(saboteur)) = (request, &mut seen.sabotage) else { return Some(message) };
+        match (saboteur.strikes(request), request) {
+            (false, _) => Some(message),
+            (true, Request::CountSections(state, sections)) => {
+                Some(encode(&Request::CountSections(*state, vec![(sections[0].0, "nonsense".into())])).into())
             }
-            _ => message,
+            (true, _) => {
+                saboteur.ends += 1;
+                assert!(saboteur.ends <= MAX_ENDS_PER_SLOT, "one slot ends enclaves again and again");
+                None
+            }
         }
     }
 
@@ -128,6 +156,7 @@ impl Tap {
             _ => None,
         };
         let Some((request, answer)) = work.requests.remove(&lane).flatten().zip(outcome) else { return };
+        lock(&self.0).sabotage.iter_mut().for_each(|saboteur| saboteur.hear(&request));
         match request {
             Request::Load(state, root) => {
                 let previous = root.as_deref().map(Hash::of).unwrap_or_default();
@@ -150,11 +179,17 @@ impl Tap {
     }
 }
 
-/// Copies frames by way of `see`, until either end hangs up.
-fn pass_on(from: Arc<UnixStream>, to: Arc<UnixStream>, see: impl Fn(u32, Bytes) -> Bytes + Send + 'static) {
+/// Copies frames by way of `see`, until that gives none or either end hangs up.
+fn pass_on(
+    from: Arc<UnixStream>,
+    to: Arc<UnixStream>,
+    see: impl Fn(u32, Bytes) -> Option<Bytes> + Send + 'static,
+) {
     thread::spawn(move || {
         let mut from = BufReader::new(&*from);
-        while read_frame(&mut from).and_then(|(lane, it)| write_frame(&*to, lane, &see(lane, it))).is_ok() {}
+        while let Ok((lane, message)) = read_frame(&mut from)
+            && see(lane, message).is_some_and(|message| write_frame(&*to, lane, &message).is_ok())
+        {}
         _ = to.shutdown(Shutdown::Write);
     });
 }

@@ -26,7 +26,7 @@ use tokio::runtime::{Builder, Runtime};
 use self::workload::Setting;
 use crate::{
     Choices, Scenario,
-    faults::{Faults, Peers, Round, Server, Service, System},
+    faults::{Faults, Peers, Round, Sabotage, Server, Service, System},
     kernel::{Image, MachineId, Random, kernel},
 };
 
@@ -303,8 +303,8 @@ impl System for Cluster {
         self.served.settled_until() >= Some(end)
     }
 
-    fn keep_a_slot_uncountable(&self) {
-        self.tap.begin_sabotage();
+    fn sabotage_a_slot(&self, how: Sabotage) {
+        self.tap.begin_sabotage(how);
         while !self.tap.is_sabotage_passed() && !self.load_left().is_zero() {
             sleep(SUPERVISE_EVERY);
         }

@@ -34,7 +34,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 
-pub use self::rounds::Round;
+pub use self::rounds::{Round, Sabotage};
 use self::{kinds::Fault, rounds::Cut};
 use crate::{
     Choices,
@@ -83,8 +83,8 @@ pub trait System {
     /// Whether an analyst has the final answer for a release that ends there, or later.
     fn has_released(&self, end: Slot) -> bool;
 
-    /// Has every enclave refuse one slot, until a later one is counted or the load ends.
-    fn keep_a_slot_uncountable(&self) {}
+    /// Has every enclave fail at one slot, until a later one has passed that step or the load ends.
+    fn sabotage_a_slot(&self, _: Sabotage) {}
 
     /// Whether that server says that it has caught up.
     fn is_ready(&self, server: &Server) -> bool;

@@ -95,8 +95,20 @@ pub enum Round {
     LossBeforeALull,
     /// No enclave can count one slot until a later one is counted. Every release must be whole
     UncountableSlot,
+    /// The same, and every enclave ends as it closes that slot
+    FatalSlot,
+    /// Every enclave ends as it drafts one release, until later ones are drafted. Every release must be whole
+    FatalDraft,
     /// Every store takes seconds to read a batch. Receipts and releases must go on
     SlowReads,
+}
+
+/// What every enclave does with one slot.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sabotage {
+    RefuseSections,
+    EndAtCheckpoint,
+    EndAtDraft,
 }
 
 impl Round {
@@ -221,7 +233,9 @@ impl Faults<'_> {
             Round::RestoredSite => self.restore_a_site_beside_an_absent_one(random)?,
             Round::LedgerDown => self.serve_without_the_ledger(&nodes, random)?,
             Round::FatalPowerCut => self.lose_a_node_in_a_power_cut(&nodes, random)?,
-            Round::UncountableSlot => self.system.keep_a_slot_uncountable(),
+            Round::UncountableSlot => self.system.sabotage_a_slot(Sabotage::RefuseSections),
+            Round::FatalSlot => self.system.sabotage_a_slot(Sabotage::EndAtCheckpoint),
+            Round::FatalDraft => self.system.sabotage_a_slot(Sabotage::EndAtDraft),
             Round::SlowReads => self.read_slowly()?,
             Round::Twin => self.run_a_twin(nodes[0], random)?,
             Round::LostLog if self.let_keepers_forget() => self.lose_the_log_for_a_while(random)?,

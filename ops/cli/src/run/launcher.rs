@@ -1,13 +1,16 @@
 //! A node's emulated chip, and the binaries that it runs.
 
 use std::{
+    collections::BTreeMap,
     fs,
     os::unix::net::UnixStream,
     path::{Path, PathBuf, absolute},
+    sync::Mutex,
 };
 
 use anyhow::{Result, ensure};
 use protocol::Hash;
+use tokio::task::AbortHandle;
 
 use crate::files::read;
 
@@ -16,6 +19,8 @@ pub struct KeptBuilds {
     chip: tee_emulator::Config,
     installed: Option<Hash>,
     folder: PathBuf,
+    /// The task that owns the latest process of each build.
+    enclaves: Mutex<BTreeMap<Hash, AbortHandle>>,
 }
 
 impl KeptBuilds {
@@ -23,7 +28,12 @@ impl KeptBuilds {
     pub fn new(chip: tee_emulator::Config, data: &Path) -> Result<Self> {
         let binary = read(&chip.binary);
         let installed = binary.as_deref().ok().map(Hash::of);
-        let kept = Self { chip, installed, folder: absolute(data.with_extension("builds"))? };
+        let kept = Self {
+            chip,
+            installed,
+            folder: absolute(data.with_extension("builds"))?,
+            enclaves: Mutex::default(),
+        };
         match binary {
             Ok(binary) if !kept.has(Hash::of(&binary)) => {
                 // A disk that is nearly full must not keep the node down. The next start tries again.
@@ -75,7 +85,10 @@ impl node::Launcher for KeptBuilds {
         }
         let (mut enclave, socket) =
             tee_emulator::launch(&tee_emulator::Config { binary, ..self.chip.clone() })?;
-        tokio::spawn(async move { enclave.wait().await });
+        let owner = tokio::spawn(async move { enclave.wait().await }).abort_handle();
+        // One that hangs does not notice that its host has hung up, and would keep its memory.
+        let earlier = self.enclaves.lock().expect("no holder panics").insert(build, owner);
+        earlier.inspect(AbortHandle::abort);
         Ok(socket)
     }
 

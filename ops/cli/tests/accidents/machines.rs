@@ -499,18 +499,31 @@ async fn a_replacement_that_was_declared_lost_before_it_started_need_not_count_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_host_whose_enclave_freezes_stops_so_that_its_group_goes_on() {
+async fn a_host_whose_enclave_freezes_replaces_it_while_its_group_goes_on() {
     let stage = Stage::start().await;
     stage.save_some().await;
-    let [leader, ..] = stage.aggregators().await;
-    let threads = fs::read_dir(format!("/proc/{}/task", leader.pid().unwrap())).unwrap().flatten();
-    let children: String = threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
-    kill_process(Pid::from_raw(children.trim().parse().unwrap()).unwrap(), Signal::STOP).unwrap();
+    let [leader, others @ ..] = stage.aggregators().await;
+    let children = || {
+        let threads = fs::read_dir(format!("/proc/{}/task", leader.pid().unwrap())).unwrap().flatten();
+        let children: String =
+            threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
+        Vec::from_iter(children.split_whitespace().map(|id| id.parse::<i32>().unwrap()))
+    };
+    let frozen = children()[0];
+    kill_process(Pid::from_raw(frozen).unwrap(), Signal::STOP).unwrap();
 
     stage.save_some().await;
-    stage.until_segments_name(2).await;
-    assert!(leader.check_alive().unwrap_err().to_string().contains("the enclave has stopped"));
-    leader.kill();
+    eventually("one new enclave", async || {
+        leader.check_alive().unwrap();
+        let now = children();
+        (now.len() == 1 && now[0] != frozen).then_some(()).ok_or(format!("it has {now:?}, and had {frozen}"))
+    })
+    .await;
+    // Only the new enclave can open these.
+    stage.block(&stage.all(Role::Front), others.map(|it| it.node().address(deployment::Service::Main)));
+    stage.all(Role::Front).iter().for_each(|front| front.restart().unwrap());
+    stage.save_some().await;
+    stage.block(&stage.all(Role::Front), []);
     stage.recover().await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;

@@ -1,5 +1,6 @@
 //! The nodes, which store, commit and then count, on the real binaries.
 
+mod absences;
 mod builds;
 mod copies;
 mod counting;

@@ -19,6 +19,7 @@ use super::{
     turns::Turn,
 };
 use crate::{
+    absence::Sought,
     keys::{Build, secure},
     node::Setback,
 };
@@ -43,19 +44,22 @@ pub(super) struct NewCheckpoint<'a> {
 }
 
 /// The root that the mark names. Roots stay in memory for as long as they are needed.
-pub(super) async fn root(stores: Stores<'_>, name: RootName) -> Result<Option<Arc<Root>>, Setback> {
+pub(super) async fn root(stores: Stores<'_>, name: RootName) -> Result<Sought<Arc<Root>>, Setback> {
     if let Some(root) = lock(&stores.node.counter.roots).get(&name) {
-        return Ok(Some(root.clone()));
+        return Ok(Ok(root.clone()));
     }
-    let Some(bytes) = stores.get(name.shard, &name.file()).await? else { return Ok(None) };
+    let bytes = match stores.get(name.shard, &name.file()).await? {
+        Ok(bytes) => bytes,
+        Err(nowhere) => return Ok(Err(nowhere)),
+    };
     let root = Arc::new(Root::decode(&bytes)?);
     lock(&stores.node.counter.roots).insert(name, root.clone());
-    Ok(Some(root))
+    Ok(Ok(root))
 }
 
 /// The state of `root`, which can give partials.
 pub(super) async fn load(stores: Stores<'_>, build: &Arc<Build>, root: &Root) -> Result<ShardState, Setback> {
-    secure(stores.node, build, root.manifest.key).await?;
+    secure(stores.node, build, root.manifest.key).await?.or(Err(GONE))?;
     let mut packed = Vec::new();
     for part in root.parts.iter().filter(|part| part.kind == Kind::Mutable) {
         packed.extend_from_slice(&fetch(stores, root, *part).await?);
@@ -82,7 +86,7 @@ pub(super) async fn index(
 }
 
 async fn fetch(stores: Stores<'_>, root: &Root, part: Part) -> Result<Bytes, Setback> {
-    Ok(stores.get(root.shard, &part.file(root.shard)).await?.ok_or(GONE)?)
+    Ok(stores.get(root.shard, &part.file(root.shard)).await?.or(Err(GONE))?)
 }
 
 impl<'a> NewCheckpoint<'a> {
@@ -170,7 +174,7 @@ impl<'a> NewCheckpoint<'a> {
         let (store, label) =
             (&self.turn.node.store, Label::Part { shard: self.shard, slot: self.slot, kind });
         let name = store.list_files().into_iter().find(|name| Label::of(name) == Some(label))?;
-        self.turn.stores().get(self.shard, &name).await.ok()?
+        self.turn.stores().get(self.shard, &name).await.ok()?.ok()
     }
 
     async fn store(&mut self, files: Vec<(Kind, Bytes)>) -> Vec<Part> {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use aggregator::api::SealingKeyId;
-use protocol::{Close, Closing, GroupId, Hash, PublicKey, Slot};
+use protocol::{Close, Closing, GroupId, Hash, PublicKey, Slot, encode};
 use segment::{Contents, Open, Reading, Vote};
 use tokio::time::{Instant, timeout};
 
@@ -21,16 +21,18 @@ use super::{
     checkpoints::GONE,
     files::RootName,
     losses,
+    suspects::Guilty,
     tally::Tally,
     turns::Turn,
 };
 use crate::{
     Node,
-    keys::{Build, Found, may_be_in_use, secure},
+    absence::{Nowhere, Sought},
+    keys::{Build, may_be_in_use, secure},
     node::Setback,
 };
 
-/// The enclave was given a slot's sections, which match their hashes, and could not count them.
+/// The enclave was given a slot's sections, which match their hashes, and could not count them. Or it ends whenever it tries.
 #[derive(Debug, thiserror::Error)]
 #[error("{why}; if no node ever can, run `tally group give-up {shard} {}`", slot.0)]
 pub(super) struct Uncountable {
@@ -51,23 +53,25 @@ struct Pass<'a> {
 /// What it takes to count sections. Each stage looks for these anew.
 struct Means {
     build: Option<Arc<Build>>,
-    secrets: BTreeMap<PublicKey, Result<Found, Setback>>,
+    /// There are none without a build.
+    secrets: BTreeMap<PublicKey, Result<Sought<()>, Setback>>,
 }
 
 /// Every node has said that it lacks `what`, which the slot needs for these keys.
 struct Lack {
     what: &'static str,
     keys: Vec<PublicKey>,
+    nowhere: Nowhere,
 }
 
 /// Reads the slot's chains in the ledger's order, stores the checkpoint, and logs the closes.
 pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
     while !turn.is_due() {
-        match count_leading_chains(turn, count).await {
+        match as_suspect(turn, count, count_leading_chains(turn, count)).await {
             Ok(pass) => {
                 turn.recover();
                 turn.until_due().await;
-                return finish(pass).await;
+                return as_suspect(turn, count, finish(pass)).await;
             }
             Err(why) if why.is::<Uncountable>() => return Err(why),
             // Nothing is late yet, and what is gone may be logged as lost only once the slot is finished.
@@ -83,7 +87,19 @@ pub(super) async fn count(turn: &Turn, count: &Count) -> Result<(), Setback> {
             }
         }
     }
-    finish(Pass::new(turn, count)).await
+    as_suspect(turn, count, finish(Pass::new(turn, count))).await
+}
+
+/// A slot is the same suspect whichever checkpoint it builds on.
+async fn as_suspect<T>(
+    turn: &Turn,
+    &Count { shard, slot, ref keys, .. }: &Count,
+    stage: impl Future<Output = Result<T, Setback>>,
+) -> Result<T, Setback> {
+    let outcome =
+        turn.node.counter.suspects.run(Hash::of(&encode(&(slot, keys))), turn.node.silence(), stage);
+    let uncountable = |why: Setback| Uncountable { shard, slot, why: why.to_string() }.into();
+    outcome.await.map_err(|why| if why.is::<Guilty>() { uncountable(why) } else { why })
 }
 
 async fn count_leading_chains<'a>(turn: &'a Turn, count: &'a Count) -> Result<Pass<'a>, Setback> {
@@ -107,7 +123,7 @@ async fn count_leading_chains<'a>(turn: &'a Turn, count: &'a Count) -> Result<Pa
 async fn finish(mut pass: Pass<'_>) -> Result<(), Setback> {
     let Pass { turn, count, .. } = pass;
     let (node, &Count { shard, slot, ref keys, previous, passes_over }) = (&turn.node, count);
-    let (asked, began) = (losses::Asked::now(node), Instant::now());
+    let began = Instant::now();
     let chains = match node.log.borrow().segments.contents(slot) {
         Some(Contents::Chains(chains)) => chains,
         // It was forgotten once every key on offer had closed it. So these were offered only after it had finished.
@@ -125,9 +141,9 @@ async fn finish(mut pass: Pass<'_>) -> Result<(), Setback> {
         tracing::info!(%shard, slot = slot.0, "it begins its count again");
         pass = Pass::new(turn, count);
     }
-    if let Some(Lack { what, keys }) = pass.read(&chains[pass.chains.len()..], &means).await? {
+    if let Some(Lack { what, keys, nowhere }) = pass.read(&chains[pass.chains.len()..], &means).await? {
         let lost = closes(keys.into_iter().map(|key| (key, slot)), Closing::Lost);
-        return losses::log(turn, asked, shard, lost, what).await;
+        return losses::log(turn, nowhere, shard, lost, what).await;
     }
     // Even with no uploads, its close must name a root that earlier releases refuse to build on.
     if passes_over && pass.tally.is_none() {
@@ -140,9 +156,9 @@ async fn finish(mut pass: Pass<'_>) -> Result<(), Setback> {
         None => (repeated_mark(turn, previous, &keys[0]).await?, BTreeMap::new(), 0),
     };
     let close = |key: &PublicKey| -> Vec<Close> {
-        let closing = match means.secrets[key] {
+        let closing = match means.secrets.get(key) {
             // Phones then know to give up what they have sealed to it.
-            Ok(Found::LackedByAll) => Closing::Unused,
+            None | Some(Ok(Err(_))) => Closing::Unused,
             _ => Closing::Frozen { mark, uploads: first_uses.get(key).copied().unwrap_or(0) },
         };
         closes([(*key, slot)], closing)
@@ -179,8 +195,10 @@ impl<'a> Pass<'a> {
             let mut reading = Reading { segment: open.segment, from: *seal, slot: *slot, keys: keys.clone() };
             while !reading.is_over() {
                 let excerpt = match turn.stores().excerpt(open, &reading).await {
-                    Ok(Some(excerpt)) => excerpt,
-                    Ok(None) => return Ok(Some(Lack { what: "a batch", keys: reading.keys })),
+                    Ok(Ok(excerpt)) => excerpt,
+                    Ok(Err(nowhere)) => {
+                        return Ok(Some(Lack { what: "a batch", keys: reading.keys, nowhere }));
+                    }
                     Err(why) => {
                         turn.pause_after(why).await;
                         continue;
@@ -192,8 +210,10 @@ impl<'a> Pass<'a> {
                     let build =
                         means.build.as_ref().ok_or("it does not run the build of a key that has uploads")?;
                     match means.secrets.get(&key).ok_or("a store gave another key's section")? {
-                        Ok(Found::Held) => {}
-                        Ok(Found::LackedByAll) => return Ok(Some(Lack { what: "a key", keys: vec![key] })),
+                        Ok(Ok(())) => {}
+                        &Ok(Err(nowhere)) => {
+                            return Ok(Some(Lack { what: "a key", keys: vec![key], nowhere }));
+                        }
                         Err(why) => return Err(why.to_string().into()),
                     }
                     let tally = match &mut self.tally {
@@ -221,18 +241,16 @@ impl Means {
             build => Some(build?),
         };
         let mut secrets = BTreeMap::new();
-        for key in keys {
-            let found = match &build {
-                Some(build) => secure(node, build, SealingKeyId::of_batches(key, slot.day())).await,
-                None => Ok(Found::LackedByAll),
-            };
-            secrets.insert(*key, found);
+        if let Some(build) = &build {
+            for key in keys {
+                secrets.insert(*key, secure(node, build, SealingKeyId::of_batches(key, slot.day())).await);
+            }
         }
         Ok(Self { build, secrets })
     }
 
     fn holds(&self, key: &PublicKey) -> bool {
-        matches!(self.secrets[key], Ok(Found::Held))
+        matches!(self.secrets.get(key), Some(Ok(Ok(()))))
     }
 }
 
@@ -246,5 +264,5 @@ fn is_in_use(node: &Node, key: &PublicKey) -> bool {
 /// The mark of a slot with no uploads. If it named a checkpoint that is gone, that loss would take this slot too.
 async fn repeated_mark(turn: &Turn, previous: Option<RootName>, key: &PublicKey) -> Result<Hash, Setback> {
     let Some(root) = previous else { return Ok(NO_CHECKPOINT) };
-    Ok(losses::is_whole(turn, root, Needs::OF_A_COUNT, key).await?.then_some(root.mark).ok_or(GONE)?)
+    Ok(losses::find_whole(turn, root, Needs::OF_A_COUNT, key).await?.and(Ok(root.mark)).or(Err(GONE))?)
 }

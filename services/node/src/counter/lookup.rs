@@ -56,7 +56,7 @@ impl Archive for Node {
         let stores = Stores { node: self, timeout: TIMEOUT };
         let Some(name) = self.read_log(|log| root_at(log, log.key(&key)?.0, slot))? else { return Ok(None) };
         let root = checkpoints::root(stores, name).await?;
-        let Some(root) = root.filter(|root| root.slot == slot) else { return Ok(None) };
+        let Some(root) = root.ok().filter(|root| root.slot == slot) else { return Ok(None) };
         let page =
             |part: &Part| if let Kind::Digests(first) = part.kind { Some((first, *part)) } else { None };
         Ok(Some(StoredList { stores, name, pages: root.parts.iter().filter_map(page).collect() }))
@@ -90,7 +90,7 @@ async fn search(
     slot: Slot,
     digests: &[Digest],
 ) -> Result<Lookup, Setback> {
-    let Some(root) = checkpoints::root(stores, name).await? else { return Ok(Lookup::NotYet) };
+    let Ok(root) = checkpoints::root(stores, name).await? else { return Ok(Lookup::NotYet) };
     let mut are_held = vec![false; digests.len()];
     // In order, so that each page is read once.
     let mut places = Vec::from_iter(0..digests.len());
@@ -106,6 +106,6 @@ async fn search(
 
 async fn page(stores: Stores<'_>, shard: GroupId, part: Part) -> Result<Option<Bytes>, Setback> {
     let cell = stores.node.counter.pages.cell(part.hash);
-    let fetch = async || stores.get(shard, &part.file(shard)).await.map_err(Some)?.ok_or(None);
+    let fetch = async || stores.get(shard, &part.file(shard)).await.map_err(Some)?.or(Err(None));
     cell.get_or_try_init(fetch).await.map(|page| Some(page.clone())).or_else(|why| why.map_or(Ok(None), Err))
 }

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledger_client::given_up;
-use protocol::{Catalog, Close, Closing, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot};
+use protocol::{Catalog, Close, Closing, Entry, GroupId, PublicKey, ReleaseEntry, Slot};
 use tokio::time::Instant;
 
 use super::{
@@ -17,7 +17,8 @@ use super::{
 };
 use crate::{
     Node,
-    keys::{Found, secure},
+    absence::{Nowhere, Sought},
+    keys::secure,
     node::Setback,
 };
 
@@ -26,28 +27,14 @@ use crate::{
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const RUN_ENDS_AFTER: Duration = Duration::from_secs(60);
 
-/// The version of the configuration before the nodes were asked.
-#[derive(Clone, Copy)]
-pub(super) struct Asked(Hash);
-
-impl Asked {
-    pub fn now(node: &Node) -> Self {
-        Self(node.configuration.borrow().version)
-    }
-}
-
 /// Logs the `lost` slots, for want of `what`. A failure means that the nodes must be asked again.
 pub(super) async fn log(
     turn: &Turn,
-    asked: Asked,
+    _: Nowhere,
     shard: GroupId,
     lost: Vec<Close>,
     what: &str,
 ) -> Result<(), Setback> {
-    // An old configuration may lack the very node that has it.
-    if turn.node.ledger.configuration().await?.version != asked.0 {
-        return Err("its configuration has changed".into());
-    }
     if missing_for(&turn.node) < ASK_AGAIN_AFTER {
         return Err(format!("no node has {what}").into());
     }
@@ -59,26 +46,24 @@ pub(super) async fn log(
 
 /// Logs the loss of the slots that name each of its roots, up to the first that is whole.
 pub(super) async fn check(turn: &Turn, Check { roots, needs }: &Check) -> Result<(), Setback> {
-    let (asked, mut lost) = (Asked::now(&turn.node), Vec::new());
+    let (mut proof, mut lost) = (None, Vec::new());
     for root in roots {
         let slots = slots_naming(&turn.node, *root);
-        match slots.first() {
-            Some((key, _)) if !is_whole(turn, *root, *needs, key).await? => lost.extend(slots),
-            _ => break,
-        }
+        let Some((key, _)) = slots.first() else { break };
+        let Err(nowhere) = find_whole(turn, *root, *needs, key).await? else { break };
+        proof = Some(nowhere);
+        lost.extend(slots);
     }
-    if lost.is_empty() {
-        return Ok(());
-    }
+    let Some(nowhere) = proof else { return Ok(()) };
     lost.sort();
-    log(turn, asked, roots[0].shard, closes(lost, Closing::Lost), "the checkpoint").await
+    log(turn, nowhere, roots[0].shard, closes(lost, Closing::Lost), "the checkpoint").await
 }
 
 /// Tells readers that a charged release will not come. The log says that by the loss of one of its coordinator's slots.
 /// That would also end every other release of the slot, so it waits for those.
 pub(super) async fn strand(
     turn: &Turn,
-    asked: Asked,
+    nowhere: Nowhere,
     shard: GroupId,
     entry: &ReleaseEntry,
 ) -> Result<(), Setback> {
@@ -90,28 +75,31 @@ pub(super) async fn strand(
     }
     let is_free = |slot: &Slot| agenda.unreleased.iter().all(|slots| !slots.contains(*slot));
     let slot = key.slots.within(entry.slots).iter().find(is_free).ok_or(gone)?;
-    log(turn, asked, shard, closes([(key.public, slot)], Closing::Lost), "a release's numbers").await
+    log(turn, nowhere, shard, closes([(key.public, slot)], Closing::Lost), "a release's numbers").await
 }
 
-/// Whether each file that is needed of it, and its secret, is on some node.
-pub(super) async fn is_whole(
+/// Looks for each file that is needed of it, and for its secret.
+pub(super) async fn find_whole(
     turn: &Turn,
     name: RootName,
     needs: Needs,
     key: &PublicKey,
-) -> Result<bool, Setback> {
-    let Some(root) = checkpoints::root(turn.stores(), name).await? else { return Ok(false) };
+) -> Result<Sought<()>, Setback> {
+    let root = match checkpoints::root(turn.stores(), name).await? {
+        Ok(root) => root,
+        Err(nowhere) => return Ok(Err(nowhere)),
+    };
     let lacks_a_part = |held: BTreeSet<_>| {
         root.parts.iter().any(|part| needs.include(part.kind) && !held.contains(&part.file(name.shard)))
     };
     if lacks_a_part(turn.node.store.list_files().into_iter().collect()) {
         let (held, all_answered) = turn.stores().list().await;
         if lacks_a_part(held) {
-            return all_answered.map(|()| false);
+            return all_answered?.confirm(&turn.node).await.map(Err);
         }
     }
     let build = build_of(&turn.node, key).await?;
-    Ok(matches!(secure(&turn.node, &build, root.manifest.key).await?, Found::Held))
+    secure(&turn.node, &build, root.manifest.key).await
 }
 
 /// Notes that something is missing, and says for how long things have been.

@@ -17,7 +17,7 @@ use enclave_host::{
     peers::{Pass, Peer},
     preparing::Sources,
 };
-use protocol::{CheckedKey, GroupId, Hash, Slots};
+use protocol::{CheckedKey, GroupId, Hash, Slots, encode};
 use segment::NodeId;
 use tokio::time::Instant;
 
@@ -46,10 +46,18 @@ pub(super) struct Errands<'a> {
 
 /// Answers a coordinator that wants the partial `id`.
 pub(crate) async fn give_partial(node: &Node, id: PartialId, mut peer: Peer) -> io::Result<()> {
-    match state_for(Stores { node, timeout: TIMEOUT }, id).await {
-        Ok(state) => peer.put_through(Some(state.enclave.begin(Request::GivePartial(state.id, id))?)).await,
-        Err(why) => peer.say(false).await.and(Err(io::Error::other(why))),
+    let mut has_answered = false;
+    let giving = async {
+        let state = state_for(Stores { node, timeout: TIMEOUT }, id).await?;
+        let call = state.enclave.begin(Request::GivePartial(state.id, id))?;
+        has_answered = true;
+        Ok(peer.put_through(Some(call)).await?)
+    };
+    let outcome = node.counter.suspects.run(Hash::of(&encode(&id)), node.silence(), giving).await;
+    if !has_answered {
+        peer.say(false).await?;
     }
+    outcome.map_err(io::Error::other)
 }
 
 /// Answers one that wants a sealed chunk of cells. It gives only the chunk's name.
@@ -76,16 +84,16 @@ async fn state_for(stores: Stores<'_>, id: PartialId) -> Result<Arc<ShardState>,
     };
     let Some(name) = name else { return Ok(ShardState::empty(&build.enclave).await?.into()) };
     let load = async || {
-        let root = checkpoints::root(stores, name).await?.ok_or(GONE)?;
+        let root = checkpoints::root(stores, name).await?.or(Err(GONE))?;
         checkpoints::load(stores, &build, &root).await.map(Arc::new)
     };
     stores.node.counter.states.cell(name.mark).get_or_try_init(load).await.cloned()
 }
 
 async fn chunk_of(stores: Stores<'_>, root: RootName, name: Hash) -> Result<Option<Bytes>, Setback> {
-    let Some(root) = checkpoints::root(stores, root).await? else { return Ok(None) };
+    let Ok(root) = checkpoints::root(stores, root).await? else { return Ok(None) };
     let Some(part) = root.parts.iter().find(|part| part.kind == Kind::Cells(name)) else { return Ok(None) };
-    stores.get(root.shard, &part.file(root.shard)).await
+    Ok(stores.get(root.shard, &part.file(root.shard)).await?.ok())
 }
 
 impl<'a> Errands<'a> {

@@ -18,7 +18,8 @@ use super::{
 };
 use crate::{
     Node,
-    keys::{Found, draft_secret, secure},
+    absence::Sought,
+    keys::{draft_secret, secure},
     node::Setback,
 };
 
@@ -47,17 +48,20 @@ pub(super) async fn draft(turn: &Turn, shard: GroupId, job: Hash, slots: Slots) 
 
 /// The stores keep the revealed numbers in place of the draft. Those need no secret and no build, so both can go.
 pub(super) async fn publish(turn: &Turn, shard: GroupId, entry: &ReleaseEntry) -> Result<(), Setback> {
-    let (node, asked) = (&turn.node, losses::Asked::now(&turn.node));
+    let node = &turn.node;
     let _room = node.counter.publications.acquire().await?;
-    let Some(numbers) = numbers(turn, shard, entry).await? else {
-        if node.unstored_releases().await?.contains(&entry.numbers) {
-            return losses::strand(turn, asked, shard, entry).await;
+    let numbers = match numbers(turn, shard, entry).await? {
+        Ok(numbers) => numbers,
+        Err(nowhere) if node.unstored_releases().await?.contains(&entry.numbers) => {
+            return losses::strand(turn, nowhere, shard, entry).await;
         }
         // The ledger has them, and the secret of our draft has been erased.
-        for draft in own_drafts(node, entry) {
-            node.store.delete_file(draft).await?;
+        Err(_) => {
+            for draft in own_drafts(node, entry) {
+                node.store.delete_file(draft).await?;
+            }
+            return Ok(());
         }
-        return Ok(());
     };
     // So that the task outlasts our draft.
     lock(&node.counter.unstored).insert(entry.numbers, *entry);
@@ -81,21 +85,24 @@ fn own_drafts(node: &Node, entry: &ReleaseEntry) -> Vec<FileName> {
     node.store.list_files().into_iter().filter(|name| Label::of(name) == draft).collect()
 }
 
-/// `None` if every node lacks them, and their draft or its secret.
-async fn numbers(turn: &Turn, shard: GroupId, entry: &ReleaseEntry) -> Result<Option<Bytes>, Setback> {
+/// They are gone if every node lacks them, and their draft or its secret.
+async fn numbers(turn: &Turn, shard: GroupId, entry: &ReleaseEntry) -> Result<Sought<Bytes>, Setback> {
     let (node, revealed, draft) = (&turn.node, numbers_of(entry), Some(Label::of_draft(entry)));
     // One look for both, since a store may swap one for the other at any moment.
     let found = turn.stores().find(shard, |name| *name == revealed || Label::of(name) == draft).await?;
-    let Some(name) = found else { return Ok(None) };
-    let bytes = turn.stores().get(shard, &name).await?.ok_or("its file has just been deleted")?;
+    let name = match found {
+        Ok(name) => name,
+        Err(nowhere) => return Ok(Err(nowhere)),
+    };
+    let bytes = turn.stores().get(shard, &name).await?.or(Err("its file has just been deleted"))?;
     if name == revealed {
-        return Ok(Some(bytes));
+        return Ok(Ok(bytes));
     }
     let key = node.log.borrow().catalog.drafter(entry).ok_or("it has no coordinator")?.public;
     let (build, sealed) = (build_of(node, &key).await?, decode_draft(&bytes)?);
     match secure(node, &build, sealed.key).await? {
-        Found::Held => Ok(Some(build.enclave.call(Request::Reveal(LOG, *entry, sealed)).await?)),
-        Found::LackedByAll => Ok(None),
+        Ok(()) => Ok(Ok(build.enclave.call(Request::Reveal(LOG, *entry, sealed)).await?)),
+        Err(nowhere) => Ok(Err(nowhere)),
     }
 }
 

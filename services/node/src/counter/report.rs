@@ -31,7 +31,8 @@ async fn unpublished(State(node): State<Arc<Node>>) -> Result<Vec<u8>, Problem> 
     // Read first: whatever these entries charge was stored before.
     let log_size = node.log.borrow().catalog.position().size();
     let (files, all_answered) = Stores { node: &node, timeout: LIST_TIMEOUT }.list().await;
-    all_answered.map_err(|why| Problem::unavailable("unavailable", why))?;
+    let confirmed = async { all_answered?.confirm(&node).await };
+    confirmed.await.map_err(|why| Problem::unavailable("unavailable", why))?;
     Ok(encode(&Unpublished { log_size, numbers: files.iter().filter_map(numbers_in).collect() }))
 }
 
@@ -59,11 +60,6 @@ impl Counter {
     /// Each key and slot that this node has tried to count, and that only `tally group give-up` or a mended program can close.
     pub fn uncountable(&self) -> Vec<(PublicKey, Slot)> {
         self.turns.uncountable()
-    }
-
-    /// Whether a count may be why an enclave has ended. The node must then run on, to say which slot that is.
-    pub fn has_ended_an_enclave(&self) -> bool {
-        self.turns.has_ended_an_enclave()
     }
 
     /// The latest slot that every shard has closed.

@@ -14,14 +14,18 @@ use store::FileName;
 use tokio::time::{Instant, timeout_at};
 
 use super::ranks;
-use crate::{AnyStore, Node, node::Setback};
+use crate::{
+    AnyStore, Node,
+    absence::{Roll, Sought},
+    node::Setback,
+};
 
 /// After this long with no answer, another store is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 /// The same for a store that is unlikely to have the thing. There may be hundreds, and the silent one may only be busy.
 const STRAY_AFTER: Duration = Duration::from_secs(1);
 
-/// All the deployment's stores. Where a call gives `None`, **every** node has said that it lacks the thing.
+/// All the deployment's stores.
 #[derive(Clone, Copy)]
 pub(super) struct Stores<'a> {
     pub node: &'a Node,
@@ -66,7 +70,7 @@ impl Stores<'_> {
     }
 
     /// One of the files of `shard`, checked against its hash.
-    pub async fn get(self, shard: GroupId, name: &FileName) -> Result<Option<Bytes>, Setback> {
+    pub async fn get(self, shard: GroupId, name: &FileName) -> Result<Sought<Bytes>, Setback> {
         self.first(self.home_of(shard), |store| async move { Ok(store.get_file(name.clone()).await?) }).await
     }
 
@@ -75,18 +79,19 @@ impl Stores<'_> {
         self,
         shard: GroupId,
         is_wanted: impl Fn(&FileName) -> bool,
-    ) -> Result<Option<FileName>, Setback> {
+    ) -> Result<Sought<FileName>, Setback> {
         let is_wanted = &is_wanted;
         let find =
             |store: AnyStore| async move { Ok(store.list_files().await?.into_iter().rfind(is_wanted)) };
         self.first(self.home_of(shard), find).await
     }
 
-    /// The files of the stores that answer, and why some store did not.
-    pub async fn list(self) -> (BTreeSet<FileName>, Result<(), Setback>) {
+    /// The files of the stores that answer, and then who those were, or why some store did not.
+    pub async fn list(self) -> (BTreeSet<FileName>, Result<Roll, Setback>) {
+        let roll = Roll::of(self.node);
         let list = |id| async move { (id, async { Ok(self.store(id)?.list_files().await?) }.await) };
-        let mut lists = FuturesUnordered::from_iter(self.in_order(&[]).into_iter().map(list));
-        let (mut files, mut outcome) = (BTreeSet::new(), Ok(()));
+        let mut lists = FuturesUnordered::from_iter(self.in_order(&roll, &[]).into_iter().map(list));
+        let (mut files, mut outcome) = (BTreeSet::new(), Ok(roll));
         while let Some((id, list)) = lists.next().await {
             match list {
                 Ok(list) => files.extend(list),
@@ -97,7 +102,7 @@ impl Stores<'_> {
     }
 
     /// The next sections of `reading`, which is of the segment that began with `open`.
-    pub async fn excerpt(self, open: &Open, reading: &Reading) -> Result<Option<Excerpt>, Setback> {
+    pub async fn excerpt(self, open: &Open, reading: &Reading) -> Result<Sought<Excerpt>, Setback> {
         // Once it is sealed, the whole triple copies it.
         let mut likely = open.stores.clone();
         {
@@ -124,11 +129,12 @@ impl Stores<'_> {
         self,
         likely: Vec<NodeId>,
         ask: impl Fn(AnyStore) -> F,
-    ) -> Result<Option<T>, Setback> {
-        let ask = &ask;
+    ) -> Result<Sought<T>, Setback> {
+        let (ask, roll) = (&ask, Roll::of(self.node));
         let ask = |id| async move { (id, async { ask(self.store(id)?).await }.await) };
-        let (mut unasked, mut asking) = (VecDeque::from(self.in_order(&likely)), FuturesUnordered::new());
-        let (mut outcome, mut hedge_at) = (Ok(None), Instant::now());
+        let (mut unasked, mut asking) =
+            (VecDeque::from(self.in_order(&roll, &likely)), FuturesUnordered::new());
+        let (mut outcome, mut hedge_at) = (Ok(roll), Instant::now());
         loop {
             if asking.is_empty() || hedge_at <= Instant::now() {
                 asking.extend(unasked.pop_front().map(ask));
@@ -141,20 +147,19 @@ impl Stores<'_> {
                     if id != self.node.config.id {
                         self.node.counter.last_source.store(id.0, Relaxed);
                     }
-                    return Ok(Some(found));
+                    return Ok(Ok(found));
                 }
                 Ok(Some((id, Err(why)))) => outcome = Err(self.blame(id, why)),
                 Ok(Some((_, Ok(None)))) | Err(_) => {}
-                Ok(None) => return outcome,
+                Ok(None) => return outcome?.confirm(self.node).await.map(Err),
             }
         }
     }
 
     /// Every node. The `likely` ones come first, and of those this one, and then the last that was of use.
-    fn in_order(self, likely: &[NodeId]) -> Vec<NodeId> {
+    fn in_order(self, roll: &Roll, likely: &[NodeId]) -> Vec<NodeId> {
         let (own, last) = (self.node.config.id, self.last_source());
-        let mut nodes =
-            Vec::from_iter(self.node.configuration.borrow().document.nodes().map(|it| NodeId(it.0)));
+        let mut nodes = Vec::from_iter(roll.nodes().map(|(id, _)| id));
         nodes.sort_by_key(|id| (!likely.contains(id), *id != own, *id != last));
         nodes
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
 use aggregator::{Request, api::SealingKeyId};
-use enclave_host::ShardState;
+use enclave_host::{ShardState, is_end};
 use protocol::{Hash, PublicKey};
 use segment::{Digest, Section};
 use tokio::task::spawn_blocking;
@@ -25,7 +25,6 @@ const SPILL_BYTES: usize = 128 << 20;
 
 /// A count that has met an upload. A slot with none costs neither the enclave nor the stores anything.
 pub(super) struct Tally<'a> {
-    turn: &'a Turn,
     state: ShardState,
     checkpoint: NewCheckpoint<'a>,
     waiting: Vec<Section>,
@@ -49,7 +48,7 @@ impl<'a> Tally<'a> {
         }
         let secret = SealingKeyId::of_checkpoints(key, count.slot.day());
         let root = match count.previous {
-            Some(name) => Some(checkpoints::root(turn.stores(), name).await?.ok_or(GONE)?),
+            Some(name) => Some(checkpoints::root(turn.stores(), name).await?.or(Err(GONE))?),
             None => None,
         };
         let mut pace = Pace::new(turn.node.store.clone());
@@ -64,7 +63,6 @@ impl<'a> Tally<'a> {
         let mut checkpoint = NewCheckpoint::new(turn, count.shard, count.slot, secret, root.as_deref(), pace);
         checkpoint.is_unordered |= count.passes_over;
         Ok(Self {
-            turn,
             state,
             checkpoint,
             waiting: Vec::new(),
@@ -95,8 +93,10 @@ impl<'a> Tally<'a> {
         let waiting = std::mem::take(&mut self.waiting);
         for sections in Vec::from_iter(waiting.chunk_by(|a, b| a.header.key == b.header.key)) {
             let sealed = sections.iter().map(|it| (it.header, it.sealed.clone())).collect();
-            let counting = self.turn.while_counting(&self.state.enclave, self.state.count(sealed));
-            let uses = counting.await.map_err(|why| self.uncountable(why))?;
+            let uses = match self.state.count(sealed).await {
+                Err(why) if !is_end(&why) => return Err(self.uncountable(why)),
+                uses => uses?,
+            };
             let listed: usize = sections.iter().map(|it| it.digests.len()).sum();
             // Each digest stands for a receipt that may have left.
             if uses.first + uses.repeats != listed as u64 {

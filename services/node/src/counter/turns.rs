@@ -13,13 +13,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use enclave_host::Enclave;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{Close, Closing, Entry, GroupId, Hash, PublicKey, Slot};
 use segment::NodeId;
 use tokio::{
     task::{JoinHandle, spawn_blocking},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep},
 };
 
 use super::{
@@ -37,8 +36,6 @@ const TURN: Duration = Duration::from_millis(400);
 const TURNS_BEFORE_CHECK: u32 = 3;
 /// Each earlier rank is given this many silences for a task that is due, while it says that it is at work.
 const SILENCES_AT_WORK: u32 = 20;
-/// A count that ended an enclave is tried again after this many.
-const SILENCES_AFTER_A_CRASH: u32 = 10;
 /// Other nodes may take this long to see that a task is done, since the log does not show which numbers the ledger has.
 const REPORTED_AFTER_ITS_END: Duration = Duration::from_secs(4);
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
@@ -69,10 +66,6 @@ pub(super) struct Turn {
     found_at: u64,
     progress: Mutex<Progress>,
     has_warned: AtomicBool,
-    /// The enclave that is counting its sections, or that ended while it was.
-    counting_in: Mutex<Option<Enclave>>,
-    /// When its last pause ends.
-    next_try: Mutex<Instant>,
     /// Whether its slot has been uncountable for a silence, with no other node at work on it.
     is_stuck: AtomicBool,
 }
@@ -108,8 +101,6 @@ impl Turns {
                     found_at: node.counter.agenda().read,
                     progress: Progress::Waiting.into(),
                     has_warned: false.into(),
-                    counting_in: Mutex::default(),
-                    next_try: Instant::now().into(),
                     is_stuck: false.into(),
                 });
                 ended.iter().for_each(|(_, earlier)| turn.go_on_from(&earlier.turn));
@@ -145,11 +136,6 @@ impl Turns {
             _ => None,
         };
         lock(&self.0).values().filter_map(of).collect()
-    }
-
-    /// Whether an enclave has ended in the middle of a count that has not been tried again since.
-    pub fn has_ended_an_enclave(&self) -> bool {
-        lock(&self.0).values().any(|it| it.turn.has_ended_an_enclave())
     }
 
     /// A sentence for each task that has been failing for `long`.
@@ -212,63 +198,33 @@ impl Turn {
     /// Notes a failure, so that the next in rank begins, and waits before the next try.
     pub async fn pause_after(&self, why: Setback) {
         let failing_for = self.failing_for();
-        // Another try may end the next enclave too, which must give receipts meanwhile.
-        let pause = match self.has_ended_an_enclave() {
-            true => self.node.silence() * SILENCES_AFTER_A_CRASH,
-            false => (failing_for / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE),
-        };
         match failing_for >= QUIET_FOR && !self.has_warned.swap(true, Relaxed) {
             true => tracing::warn!("{}", self.complaint(&why)),
             false => tracing::debug!("{}", self.complaint(&why)),
         }
+        let is_uncountable = why.is::<count::Uncountable>();
         *lock(&self.progress) = Progress::Failing { since: Instant::now() - failing_for, why };
-        *lock(&self.next_try) = Instant::now() + pause;
-        self.pause().await;
-    }
-
-    async fn pause(&self) {
-        let next_try = *lock(&self.next_try);
-        loop {
-            let is_uncountable = matches!(&*lock(&self.progress), Progress::Failing { why, .. } if why.is::<count::Uncountable>());
-            if is_uncountable
-                && !self.is_stuck.load(Relaxed)
-                && self.failing_for() >= self.node.silence()
-                && !self.is_anyone_at_work().await
-            {
-                self.is_stuck.store(true, Relaxed);
-                self.node.counter.replan.notify_one();
-            }
-            if timeout_at(next_try, sleep(LONGEST_PAUSE)).await.is_err() {
-                break;
-            }
+        if is_uncountable
+            && !self.is_stuck.load(Relaxed)
+            && failing_for >= self.node.silence()
+            && !self.is_anyone_at_work().await
+        {
+            self.is_stuck.store(true, Relaxed);
+            self.node.counter.replan.notify_one();
         }
-        lock(&self.counting_in).take();
+        sleep((failing_for / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)).await;
     }
 
-    /// A stuck count is a new task after each later slot's close, and must not end an enclave each time.
+    /// A stuck count is a new task after each later slot's close, and stays stuck.
     fn go_on_from(&self, earlier: &Self) {
         if let (Task::Count(ours), Task::Count(theirs)) = (&self.task, &earlier.task)
             && (ours.slot, &ours.keys) == (theirs.slot, &theirs.keys)
             && earlier.is_stuck.load(Relaxed)
         {
             std::mem::swap(&mut *lock(&self.progress), &mut *lock(&earlier.progress));
-            *lock(&self.counting_in) = lock(&earlier.counting_in).take();
-            *lock(&self.next_try) = *lock(&earlier.next_try);
             self.has_warned.store(true, Relaxed);
             self.is_stuck.store(true, Relaxed);
         }
-    }
-
-    /// Notes that `enclave` has this task's sections until `counting` ends, so that they can be blamed if it ends first.
-    pub async fn while_counting<T>(&self, enclave: &Enclave, counting: impl Future<Output = T>) -> T {
-        *lock(&self.counting_in) = Some(enclave.clone());
-        let outcome = counting.await;
-        lock(&self.counting_in).take_if(|enclave| !enclave.has_ended());
-        outcome
-    }
-
-    fn has_ended_an_enclave(&self) -> bool {
-        lock(&self.counting_in).as_ref().is_some_and(Enclave::has_ended)
     }
 
     /// Notes that what had failed has now worked.
@@ -293,7 +249,7 @@ impl Turn {
 
     async fn take(self: Arc<Self>) {
         if self.is_stuck.load(Relaxed) {
-            self.pause().await;
+            sleep(LONGEST_PAUSE).await;
         } else {
             self.wait_for_turn().await;
             self.recover();
@@ -311,6 +267,7 @@ impl Turn {
     }
 
     async fn attempt(&self) -> Result<(), Setback> {
+        let (suspects, silence) = (&self.node.counter.suspects, self.node.silence());
         match &self.task {
             Task::Close(shard, closes) => {
                 for Close { slots, .. } in closes.iter().filter(|close| close.closing == Closing::Lost) {
@@ -322,8 +279,12 @@ impl Turn {
                 Ok(())
             }
             Task::Count(count) => count::count(self, count).await,
-            Task::Draft { shard, job, slots } => release::draft(self, *shard, *job, *slots).await,
-            Task::Publish(shard, entry) => release::publish(self, *shard, entry).await,
+            Task::Draft { shard, job, slots } => {
+                suspects.run(self.task.id(), silence, release::draft(self, *shard, *job, *slots)).await
+            }
+            Task::Publish(shard, entry) => {
+                suspects.run(self.task.id(), silence, release::publish(self, *shard, entry)).await
+            }
             Task::Check(check) => losses::check(self, check).await,
         }
     }

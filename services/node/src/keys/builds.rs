@@ -20,7 +20,7 @@ use configuration::Document;
 use protocol::{Catalog, Day, Hash, Slot, Subject};
 use tokio::{
     task::{JoinSet, spawn_blocking},
-    time::sleep,
+    time::{Instant, sleep, sleep_until},
 };
 use transport::{Bytes, Method, Problem};
 
@@ -188,30 +188,27 @@ fn withdraw(node: &Node, build: &Arc<Build>) -> bool {
     node.keys.builds.send_if_modified(|builds| builds.extract_if(.., |it| Arc::ptr_eq(it, build)).count() > 0)
 }
 
-/// Runs until the enclave ends. If it held no keys, was counting, or another build runs, it alone is started again. So neither a
-/// bad build nor a bad slot can bring down the nodes.
+/// Runs until the enclave ends. It alone is then started again, so that neither a bad build nor bad work can bring down the nodes.
+/// Only a start of the node runs a build that nothing needs, so that one's end is returned if it has secrets left to erase.
 async fn tend(node: Arc<Node>, build: Arc<Build>) -> Option<std::io::Error> {
+    let began = Instant::now();
     let ended = tokio::select! {
         ended = build.enclave.ended() => ended,
         () = upkeep::run(&node, &build) => unreachable!("it runs for ever"),
     };
     // A peer may have given it a key just as it was stopped on purpose.
-    if withdraw(&node, &build) && !build.is_empty() {
-        let was_counting = node.counter.has_ended_an_enclave();
-        if node.keys.running().is_empty() && !was_counting
-            || !node.keys.needed.borrow().contains(&build.measurement)
-        {
-            return Some(ended);
-        }
-        tracing::warn!(
-            "its enclave of build {} has ended or hangs, and is started again",
-            build.measurement.short()
-        );
-        node.counter.forget_states();
-        if was_counting {
-            return None;
-        }
+    if !withdraw(&node, &build) || build.is_empty() {
+        sleep(node.silence() / 6).await;
+        return None;
     }
-    sleep(node.silence() / 6).await;
+    if !node.keys.needed.borrow().contains(&build.measurement) {
+        return Some(ended);
+    }
+    tracing::warn!(
+        "its enclave of build {} has ended or hangs, and is started again",
+        build.measurement.short()
+    );
+    node.counter.forget_states();
+    sleep_until(began + node.silence() / 60).await;
     None
 }

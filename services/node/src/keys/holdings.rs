@@ -21,7 +21,7 @@ pub(super) struct Holdings {
     pub triple: Vec<NodeId>,
     /// What no node gave when all were last asked. One that was silent may still have it.
     pub sought_in_vain: Vec<KeyName>,
-    /// Whether none was silent then.
+    /// Whether none was silent then, and the ledger confirmed that those were all.
     pub have_all_answered: bool,
     /// Why a peer's keys could not be had, at the last attempt.
     pub obstacle: Option<String>,

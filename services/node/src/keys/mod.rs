@@ -38,7 +38,7 @@ pub(crate) use self::{
     builds::routes as routes_of_builds,
     drawing::{draft_secret, routes},
     needs::may_be_in_use,
-    peers::{Found, refill_from, secure},
+    peers::{refill_from, secure},
 };
 use self::{
     drawing::Drawn,

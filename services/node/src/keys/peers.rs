@@ -15,18 +15,14 @@ use protocol::{Hash, decode, encode};
 use segment::NodeId;
 
 use super::{Build, keyring_of};
-use crate::{Node, counter, node::Setback};
+use crate::{
+    Node,
+    absence::{Roll, Sought},
+    counter,
+    node::Setback,
+};
 
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// What a search for a secret has shown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Found {
-    /// Our enclave holds it now.
-    Held,
-    /// Every node that has not been declared lost has said that it lacks it.
-    LackedByAll,
-}
 
 /// Another node's keyring of one build.
 pub(super) struct Other<'a> {
@@ -39,10 +35,14 @@ pub(super) struct Other<'a> {
 impl<'a> Other<'a> {
     /// That of every other node which has not been declared lost.
     pub fn all(node: &'a Node, build: &'a Build) -> Vec<Self> {
-        let configuration = node.configuration.borrow();
-        let others = configuration.document.nodes().filter(|(id, _)| *id != node.config.id.0);
+        Self::on(&Roll::of(node), node, build)
+    }
+
+    /// That of every other node on the `roll`.
+    pub fn on(roll: &Roll, node: &'a Node, build: &'a Build) -> Vec<Self> {
+        let others = roll.nodes().filter(|(id, _)| *id != node.config.id);
         let address = |it: &configuration::Node| node.config.dialled(&it.partials).to_owned();
-        others.map(|(id, it)| Self { node, build, id: NodeId(id), address: address(it) }).collect()
+        others.map(|(id, it)| Self { node, build, id, address: address(it) }).collect()
     }
 
     /// Those of our own triple.
@@ -142,24 +142,25 @@ pub(crate) async fn refill_from(node: &Node, mate: NodeId) -> Result<(), Setback
 }
 
 /// Gets the secret `id` into our enclave, from any node that has it. Fails if one that might have it does not give it.
-pub(crate) async fn secure(node: &Node, build: &Build, id: SealingKeyId) -> Result<Found, Setback> {
+pub(crate) async fn secure(node: &Node, build: &Build, id: SealingKeyId) -> Result<Sought<()>, Setback> {
     if build.describe().await?.sealing_keys.contains(&id) {
-        return Ok(Found::Held);
+        return Ok(Ok(()));
     }
-    let (others, mut outcome) = (Other::all(node, build), Ok(Found::LackedByAll));
-    if build.holdings.borrow().triple.is_empty() {
-        return Err("it does not know the other nodes yet".into());
-    }
+    let roll = Roll::of(node);
+    let (others, mut outcome) = (Other::on(&roll, node, build), Ok(roll));
     let mut asking = FuturesUnordered::from_iter(others.iter().map(|other| fetch(other, id)));
     while let Some(answer) = asking.next().await {
         match answer {
-            Ok(true) => return Ok(Found::Held),
+            Ok(true) => return Ok(Ok(())),
             Ok(false) => {}
             Err(why) => outcome = Err(why),
         }
     }
     // It may have been given to us meanwhile.
-    if build.describe().await?.sealing_keys.contains(&id) { Ok(Found::Held) } else { outcome }
+    if build.describe().await?.sealing_keys.contains(&id) {
+        return Ok(Ok(()));
+    }
+    outcome?.confirm(node).await.map(Err)
 }
 
 /// Returns false only if `other` says that it lacks the secret.

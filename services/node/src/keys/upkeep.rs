@@ -17,7 +17,7 @@ use super::{
     holdings::{Holdings, has_same_keys},
     peers::Other,
 };
-use crate::Node;
+use crate::{Node, absence::Roll};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -114,8 +114,9 @@ async fn search_further(node: &Node, build: &Build) {
     let mut pause = FIRST_PAUSE;
     loop {
         until(build, is_wanting).await;
+        let roll = Roll::of(node);
         let (wanted, mut others) =
-            (Vec::from_iter(build.holdings.borrow().missing()), Other::all(node, build));
+            (Vec::from_iter(build.holdings.borrow().missing()), Other::on(&roll, node, build));
         // So that not all nodes begin with the same few.
         others.sort_by_key(|other| other.id.0.wrapping_sub(node.config.id.0));
         let asking = Vec::from_iter(others.iter().map(Other::learn_from));
@@ -126,9 +127,11 @@ async fn search_further(node: &Node, build: &Build) {
         {
             answered += usize::from(outcome.is_ok());
         }
+        let lacks_some = build.holdings.borrow().missing().next().is_some();
+        let have_all_answered = lacks_some && answered == others.len() && roll.confirm(node).await.is_ok();
         build.holdings.send_modify(|it| {
             it.sought_in_vain = it.missing().filter(|it| wanted.contains(it)).collect();
-            it.have_all_answered = answered == others.len();
+            it.have_all_answered = have_all_answered;
         });
         // A key that is lost is missed until its day is finished.
         pause = if is_wanting(&build.holdings.borrow()) {
