@@ -48,7 +48,7 @@ Each script ran once, on nodes.
 | The fleet's judge after a restore | It passes a right run |
 
 **False marks remain** when keepers restart together while one node is down, or just before nodes restart. The second was marked in three of four runs on a build just before this one, and three of three on `259f7c71`.
-Nothing is lost, and it is now a [known issue](../docs/known-issues.md).
+Nothing is lost, and it is now a [known issue](../README.md#known-issues).
 
 ## Are the changed tests as strict?
 This was judged by reading their differences from `259f7c71`, and from `e2b93175` for the attacks and accidents.

@@ -1,5 +1,5 @@
 # Bugs
-Each page says how one bug showed, what caused it, how it was fixed and what that cost. Those that are still open are among [the known issues](../../docs/known-issues.md).
+Each page says how one bug showed, what caused it, how it was fixed and what that cost. Those that are still open are among [the known issues](../../README.md#known-issues).
 [A table](tests.md) leads from a bug's id to its tests.
 A page says who found its bug: the review of `998b8ca`, an independent tester, or the check of the promises. A page that names nobody is of a bug that came up while a neighbouring fix was being written or reviewed, where that was not recorded.
 
