@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tlog::Hash;
 use transport::Problem;
 
-use crate::{Ledger, LedgerError};
+use crate::{Basis, Ledger, LedgerError, basis::MOVED_ON};
 
 /// The configuration, with all that any replica had acknowledged before it was asked for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -86,6 +86,14 @@ impl Ledger {
     /// who ask for them must be able to start while the witnesses do not cosign.
     pub async fn change(&self, change: &Change) -> Result<Reading, LedgerError> {
         Reading::decode(&self.confirmed(Method::POST, "/v1/config/changes", to_wire(change)).await?)
+    }
+
+    /// The same, while the `basis` holds. False, and nothing has changed, if it does not. What outdated it is then witnessed.
+    pub async fn change_on(&self, basis: Basis, change: &Change) -> Result<bool, LedgerError> {
+        match self.confirmed(Method::POST, &basis.added_to("/v1/config/changes"), to_wire(change)).await {
+            Err(LedgerError::Refused(problem)) if problem.code == MOVED_ON => Ok(false),
+            answer => answer.map(|_| true),
+        }
     }
 }
 

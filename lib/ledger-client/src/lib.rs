@@ -10,7 +10,7 @@
 //! | `POST /v1/entries` | The body is a list of encoded entries, appended in order unless already logged. Answers once a witnessed checkpoint holds them all |
 //! | `POST /v1/entries/{group}/{read}` | The same for a shard's closes and releases, but only if nothing after the first `read` entries has outdated them |
 //! | `POST /v1/segments` | The body is a node's [`Record`](segment::Record), which is logged with others if it has an effect. Answers once that is witnessed |
-//! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs' entries |
+//! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs' entries, and any [`Basis`] in the query holds |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
 //! | `GET /v1/unstored` | The hashes of the charged releases whose numbers the blob store lacks |
@@ -24,10 +24,11 @@
 //! | `GET /v1/revocations/{hash}` | With no token: the [ids](transport::Revoked::id) of the revoked tokens, or nothing if that answer has this hash |
 //! | `POST /v1/revocations` | From the operator: the hashes of tokens that this replica is to shut out at once, and log when it can |
 //! | `PUT /v1/config` | The body is the operator's [`Swap`](configuration::Swap). Answers whether it took effect, once that is witnessed |
-//! | `POST /v1/config/changes` | The body is a named [`Change`](configuration::Change). Answers with a [`Reading`] that has it |
+//! | `POST /v1/config/changes` | The body is a named [`Change`](configuration::Change). Answers with a [`Reading`] that has it, or with 409 if a [`Basis`] in the query no longer holds |
 //! | `GET /v1/floor/{group}` | How far this replica's probes of that group have got; see the crate `probe` |
 //! | `/v1/registers` | One replica's copy of an earlier release's issuer's lines; see `issuer/src/import.rs` |
 
+mod basis;
 mod config;
 pub mod given_up;
 mod revocations;
@@ -47,6 +48,7 @@ use tlog::{Ed25519, Hash, MAX_ENTRY_BYTES, Policy, Witnessed};
 use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
 
 pub use crate::{
+    basis::Basis,
     config::Reading,
     revocations::{REVOCATIONS_PATH, REVOCATIONS_TIMEOUT, heed_revocations},
     segments::SEGMENTS_PATH,
@@ -193,9 +195,10 @@ impl Ledger {
         self.post_entries(&format!("/v1/entries/{}/{read}", group.0), entries).await
     }
 
-    /// Logs the job `entry` as [`append`](Self::append) does, but only while the log holds exactly `count` jobs' entries.
-    pub async fn append_job(&self, entry: &Entry, count: usize) -> Result<(), LedgerError> {
-        self.post(&format!("/v1/jobs/{count}"), encode(entry)).await.map(drop)
+    /// Logs the job `entry` as [`append`](Self::append) does, but only while the log holds exactly `count` jobs' entries,
+    /// and the `basis` holds.
+    pub async fn append_job(&self, entry: &Entry, count: usize, basis: Basis) -> Result<(), LedgerError> {
+        self.post(&basis.added_to(&format!("/v1/jobs/{count}")), encode(entry)).await.map(drop)
     }
 
     /// Stores `blob` for good, and returns its name.

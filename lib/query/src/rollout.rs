@@ -55,6 +55,10 @@ pub enum RolloutError {
         "all of a stage's rates last the same 2 to 28 days from a midnight, with daily releases, and do not renew"
     )]
     Schedule,
+    #[error(
+        "a rollout has one `team` and one list of `readers`; give them in its first file, and the same or none in a guard's"
+    )]
+    Readers,
     #[error("a candidate goes to between 1% and 99% of phones; to give it to all, promote it")]
     Percent,
     #[error(transparent)]
@@ -97,6 +101,13 @@ pub fn jobs(
         return Err(RolloutError::Schedule);
     }
     let aim = jobs[0].clone();
+    let Notes { team, readers, .. } = Notes::of(&aim);
+    let agrees = |it: Notes| {
+        (it.team.is_empty() || it.team == team) && (it.readers.is_none() || it.readers == readers)
+    };
+    if !jobs.iter().map(Notes::of).all(agrees) {
+        return Err(RolloutError::Readers);
+    }
     let sizes = Job {
         name: name.into(),
         question: Question { attach: vec![stage.candidate], ..Question::of(CHECK_INS) }.text(),

@@ -5,7 +5,7 @@ use protocol::{Catalog, CheckedJob, Job, Release, ReleaseEntry, Slot, Slots};
 use query::{Fleet, FleetError, HeldBack, Schema, Total, Turnout};
 use question::Question;
 
-use crate::{coverage::uploads_in, newest_notes};
+use crate::{Audience, coverage::uploads_in};
 
 /// How many periods back to look for one whose releases are all out.
 const PERIODS_TRIED: usize = 3;
@@ -40,7 +40,7 @@ pub fn sources(catalog: &Catalog, job: &CheckedJob, end: Slot) -> Option<[Source
     let mut references: Vec<_> =
         running.filter_map(|it| Some((it, HeldBack::column_of_phones(it, &table)?))).collect();
     // The estimate shows something of their numbers, and a reader who checks it must be able to fetch them.
-    references.retain(|(it, _)| newest_notes(catalog, &it.name).readers.is_none());
+    references.retain(|(it, _)| Audience::of(catalog, &it.name).readers.is_none());
     // The job with fewest cohorts withholds least.
     references.sort_by_key(|(job, _)| (job.cohorts(), job.id()));
     let of = |slots: Slots| {

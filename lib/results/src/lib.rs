@@ -46,7 +46,7 @@ pub use periods::{Part, Period, PeriodSum};
 pub use presented::{Presented, PresentedSummary};
 pub use prometheus::{Charted, Samples};
 pub use query::Limit;
-pub use readers::{EVERYONE, newest_notes};
+pub use readers::{Audience, EVERYONE};
 pub use report::{label, label_rows, numbers_of};
 pub use rollouts::{DayReport, Evidence, RateReport, Reading, RolloutReport, RolloutState, StageReport};
 pub use selection::{BadQuery, ExportQuery, Selection, SumQuery, page_start, summed_by};

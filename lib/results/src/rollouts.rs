@@ -53,6 +53,9 @@ pub struct StageReport {
     pub percent: u8,
     /// Until the next stage begins.
     pub slots: Slots,
+    /// Whether it was taken back before it began.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_called_off: bool,
     /// The aim and then the guards, as of the last of the days.
     pub rates: Vec<RateReport>,
     /// Those that are out, up to any whose verdict stops the rollout.

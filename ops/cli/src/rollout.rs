@@ -84,10 +84,15 @@ pub async fn run(command: Command) -> Result<()> {
                 (file.file_stem().unwrap_or_default().to_string_lossy().into(), read_text(&file)?);
             let guards = guard.iter().map(|it| read_text(it)).collect::<Result<_>>()?;
             let new = NewRollout { name, sql, guards, model, percent, higher_is_better };
-            announce(&target.client(Role::Engineer)?.start_rollout(&new).await?);
+            let client = target.client(Role::Engineer)?;
+            announce(client.rollout(&new.name).await.ok(), &client.start_rollout(&new).await?);
         }
         Command::Widen { rollout: Named { name, target }, percent } => {
-            announce(&target.client(Role::Engineer)?.widen_rollout(&name, NextStage { percent }).await?);
+            let client = target.client(Role::Engineer)?;
+            announce(
+                client.rollout(&name).await.ok(),
+                &client.widen_rollout(&name, NextStage { percent }).await?,
+            );
         }
         Command::Show { rollout: Named { name, target }, json } => {
             let report = target.client(Role::Reader)?.rollout(&name).await?;
@@ -106,12 +111,22 @@ pub async fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
-fn announce(RolloutReport { name, stages, .. }: &RolloutReport) {
-    let Some(StageReport { slots, percent, model, rates, .. }) = stages.last() else { return };
-    say!(
-        "Logged. From {} UTC, {percent}% of phones take model {model} as they check in.",
-        date(slots.start.time())
-    );
+/// Says how a rollout stands, which stood as `before` when it was asked to begin a stage.
+fn announce(before: Option<RolloutReport>, RolloutReport { name, state, stages, .. }: &RolloutReport) {
+    let Some(StageReport { job, slots, percent, model, rates, .. }) = stages.last() else { return };
+    if !state.is_live() {
+        say!("Logged, but the rollout {} since.", in_words(*state));
+        return;
+    }
+    if before.is_some_and(|it| it.stages.last().is_some_and(|it| it.job == *job)) {
+        say!(
+            "This is logged already, so nothing has changed. Its last stage ends at {} UTC.",
+            date(slots.end.time())
+        );
+    } else {
+        say!("Logged.");
+    }
+    say!("From {} UTC, {percent}% of phones take model {model} as they check in.", date(slots.start.time()));
     for (at, RateReport { criterion, .. }) in rates.iter().enumerate() {
         let worse = if criterion.higher_is_better { "lower" } else { "higher" };
         say!("It stops if its {} {} is surely {worse}.", role(at), one_line(&criterion.name));
@@ -119,18 +134,25 @@ fn announce(RolloutReport { name, stages, .. }: &RolloutReport) {
     say!("Read it daily with `tally rollout show {}`.", one_line(name));
 }
 
-fn show(RolloutReport { state, summary, stages, .. }: &RolloutReport) {
-    let state = match state {
+fn in_words(state: RolloutState) -> &'static str {
+    match state {
         RolloutState::Scheduled => "is scheduled",
         RolloutState::Running => "is running",
         RolloutState::Ended => "has ended, and phones have dropped the candidate",
         RolloutState::RolledBack => "was rolled back",
         RolloutState::Promoted => "was promoted",
-    };
-    say!("{}\nThe rollout {state}.", one_line(summary));
-    for StageReport { percent, slots, rates, days, .. } in
+    }
+}
+
+fn show(RolloutReport { state, summary, stages, .. }: &RolloutReport) {
+    say!("{}\nThe rollout {}.", one_line(summary), in_words(*state));
+    for StageReport { percent, slots, is_called_off, rates, days, .. } in
         stages.iter().filter(|it| it.slots.start < it.slots.end)
     {
+        if *is_called_off {
+            say!("\nThe stage of {percent}% was called off before it began.");
+            continue;
+        }
         say!("\n{percent}% of phones, from {} UTC", date(slots.start.time()));
         let heading = ["RATE", "ROLE", "CONTROL", "CANDIDATE", "DIFFERENCE", "VERDICT", "CAVEATS"];
         say!("{}", table(heading, rates.iter().enumerate().map(rate)));

@@ -93,6 +93,12 @@ impl Settings {
         self.held.borrow().configuration.clone()
     }
 
+    /// The number of entries from which the [current](Self::current) one follows, once the ledger has confirmed it.
+    pub fn confirmed_size(&self) -> Option<u64> {
+        let held = self.held.borrow();
+        held.confirmed.map(|_| held.log_size)
+    }
+
     /// It holds every change that was committed before this time.
     pub fn confirmed_at(&self) -> Option<Instant> {
         self.held.borrow().confirmed.map(|(began, _)| began)

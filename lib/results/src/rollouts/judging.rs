@@ -48,8 +48,15 @@ impl StageReport {
             Vec::from_iter(rates.iter().map(|it| Measured::of(stage, slots, evidence.get(&it.job))));
         let rates =
             Vec::from_iter(rates.into_iter().map(|criterion| RateReport { criterion, reading: None }));
-        let mut report =
-            Self { job: job.id(), model, percent: stage.percent, slots, rates, days: Vec::new() };
+        let mut report = Self {
+            job: job.id(),
+            model,
+            percent: stage.percent,
+            slots,
+            is_called_off: false,
+            rates,
+            days: Vec::new(),
+        };
         let sizes = evidence.get(&job.id().to_string()).map_or(&[][..], |it| &it.0);
         let is_out = |day: &Slots| evidence.values().flat_map(|it| &it.0).any(|it| it.1.slots == *day);
         for day in slots.iter().step_by(24).map(|it| Slots::starting(it, 24)).filter(is_out) {

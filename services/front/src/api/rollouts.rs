@@ -45,8 +45,8 @@ impl VerifyingClient {
     /// The rollout of this `name`, judged again from verified releases. Its state and its list of stages stay the front's word.
     pub async fn rollout(&self, name: &str, report: RolloutReport) -> Result<RolloutReport, Error> {
         let mut jobs = Vec::new();
-        for StageReport { job, .. } in report.stages {
-            jobs.push(self.job(name, job).await?.job);
+        for StageReport { job, .. } in &report.stages {
+            jobs.push(self.job(name, *job).await?.job);
         }
         let mut stages = Vec::new();
         for (at, job) in jobs.iter().enumerate() {
@@ -54,7 +54,8 @@ impl VerifyingClient {
             for (series, selection) in StageReport::sources(job, until) {
                 evidence.insert(series.clone(), self.reports(&series, selection).await?);
             }
-            let stage = StageReport::of(job, until, &evidence);
+            let is_called_off = report.stages[at].is_called_off;
+            let stage = StageReport::of(job, until, &evidence).map(|it| StageReport { is_called_off, ..it });
             stages.push(stage.ok_or_else(|| refused("it comes with a job that is no stage of a rollout"))?);
         }
         if stages.iter().any(|stage| stage.model != stages[0].model) {

@@ -8,7 +8,7 @@ use std::{
 use axum::{Extension, Json, extract::State};
 use protocol::{Entry, Hash, ReleaseEntry, Slot, Slots};
 use query::alerts::LISTED_HOURS;
-use results::{Readings, ReleaseStanding, Watched, Watcher, charged, newest_notes};
+use results::{Readings, ReleaseStanding, Watched, Watcher, charged};
 use transport::{Problem, StatusCode};
 
 use super::{
@@ -40,8 +40,7 @@ pub(super) async fn list(
     Extension(caller): Extension<Caller>,
 ) -> Result<Json<Vec<Watched>>, Problem> {
     let all = shared.alerts().await?.into_iter();
-    shared
-        .read(|catalog| Ok(Json(all.filter(|it| caller.may_read(&newest_notes(catalog, &it.job))).collect())))
+    shared.read(|catalog| Ok(Json(all.filter(|it| caller.may_read(catalog, &it.job)).collect())))
 }
 
 impl Shared {

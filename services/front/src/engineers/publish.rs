@@ -5,7 +5,7 @@ use std::{fmt::Display, slice, time::Duration};
 use axum::{Json, body::Body, extract::State};
 use bytes::Bytes;
 use configuration::Change;
-use ledger_client::{MAX_BLOB_BYTES, MAX_MODEL_FILE_BYTES, Visibility};
+use ledger_client::{Basis, MAX_BLOB_BYTES, MAX_MODEL_FILE_BYTES, Visibility};
 use protocol::{Build, Endorsement, Entry, Hash, MAX_ENTRY_BYTES, Model, decode, encode};
 use tlog::Ed25519;
 use tokio::{
@@ -123,7 +123,7 @@ impl Shared {
 
     /// Waits until this front knows all that the ledger had acknowledged, through any front, before the call. Without it, a
     /// change would be worked out from a log and a configuration that may be of any age.
-    pub(super) async fn catch_up(&self) -> Result<(), Problem> {
+    pub(super) async fn catch_up(&self) -> Result<Basis, Problem> {
         let mut obstacle = Problem::unavailable(
             "ledger_unavailable",
             "this front is behind the ledger; it is safe to try again",
@@ -147,7 +147,8 @@ impl Shared {
                 changed.await;
             }
         };
-        timeout(self.log_timeout(), catching_up).await.or(Err(obstacle))
+        timeout(self.log_timeout(), catching_up).await.or(Err(obstacle))?;
+        self.basis()
     }
 
     async fn require_unretired(&self, id: &Hash, what: &str) -> Result<(), Problem> {

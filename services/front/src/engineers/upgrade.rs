@@ -24,7 +24,7 @@ pub(super) async fn add_rolls(shared: Shared) {
 }
 
 async fn try_adding_rolls(shared: &Shared) -> Result<(), Problem> {
-    shared.groups.settings.confirmed_at().ok_or_else(starting)?;
+    shared.basis()?;
     shared.catch_up().await?;
     let jobs = shared.read(|catalog| Ok(Vec::from_iter(catalog.jobs().values().map(|it| it.job.clone()))))?;
     let first_size = shared.mirror.first_size().ok_or_else(starting)?;
@@ -40,9 +40,13 @@ async fn try_adding_rolls(shared: &Shared) -> Result<(), Problem> {
     };
     let (mut ever_logged, running) = compute(sorted).await?;
     for job in running {
-        while let Some(roll) = next_roll(shared, job.clone(), ever_logged.clone()).await? {
-            ever_logged = ever_logged.iter().chain([&roll.job]).cloned().collect();
-            append_measuring(shared, roll, &Caller::named("tally")).await?;
+        while let (basis, Some(roll)) =
+            (shared.basis()?, next_roll(shared, job.clone(), ever_logged.clone()).await?)
+        {
+            let with_it = ever_logged.iter().chain([&roll.job]).cloned().collect();
+            if append_measuring(shared, basis, roll, &Caller::named("tally")).await? {
+                ever_logged = with_it;
+            }
         }
     }
     Ok(())

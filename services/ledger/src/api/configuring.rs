@@ -5,11 +5,11 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Extension,
     body::Body,
-    extract::{self, Request},
+    extract::{self, RawQuery, Request},
 };
 use bytes::Bytes;
 use configuration::{Change, Configuration, Swap, from_wire, to_wire};
-use ledger_client::Reading;
+use ledger_client::{Basis, Reading};
 use protocol::{Entry, Hash, encode};
 use serde::de::DeserializeOwned;
 use tokio::{sync::Mutex, time::timeout};
@@ -74,7 +74,7 @@ pub(super) async fn swap(api: Shared, body: Body) -> Result<Vec<u8>, Problem> {
     let Configuration { version, document, .. } = confirmed(&api).await?;
     let changes_nothing =
         swap.previous == version && swap.document == document && swap.withdrawals.is_empty();
-    let took_effect = changes_nothing || commit(&api, &swap).await?;
+    let took_effect = changes_nothing || commit(&api, None, &swap).await?;
     if took_effect {
         // Even for a repeat, whose first try may have ended before the witnesses had signed.
         until_witnessed(&api).await?;
@@ -85,9 +85,10 @@ pub(super) async fn swap(api: Shared, body: Body) -> Result<Vec<u8>, Problem> {
 pub(super) async fn change(
     extract::State(api): Shared,
     Extension(caller): Extension<Party>,
+    RawQuery(query): RawQuery,
     body: Body,
 ) -> Result<Vec<u8>, Problem> {
-    let change: Change = parse(body).await?;
+    let (basis, change): (_, Change) = (Basis::in_query(query.as_deref())?, parse(body).await?);
     if !may_ask(caller, &change) {
         return Err(caller.may_not("ask for that change to the configuration"));
     }
@@ -97,16 +98,20 @@ pub(super) async fn change(
     let (turn, worker) = (api.changing.clone().lock_owned().await, api.clone());
     let work = tokio::spawn(async move {
         let _turn = turn;
-        make(&worker, caller, &change).await
+        make(&worker, caller, basis, &change).await
     });
-    work.await.map_err(|error| Problem::unavailable("stopping", error))??;
+    let is_made = work.await.map_err(|error| Problem::unavailable("stopping", error))??;
     if changes_offers {
         until_witnessed(&api).await?;
+    }
+    if !is_made {
+        return Err(Basis::refusal());
     }
     encoded_reading(&api).await
 }
 
-async fn make(api: &Settings, caller: Party, change: &Change) -> Result<(), Problem> {
+/// False, and nothing has changed, if the `basis` does not hold.
+async fn make(api: &Settings, caller: Party, basis: Option<Basis>, change: &Change) -> Result<bool, Problem> {
     loop {
         let current = confirmed(api).await?;
         let next = api.log.read(|state| change.applied_to(&current, &state.catalog)).map_err(unavailable)?;
@@ -115,23 +120,24 @@ async fn make(api: &Settings, caller: Party, change: &Change) -> Result<(), Prob
             (true, []) => true,
             (true, withdrawals) => {
                 let entries = encoded(withdrawals.iter().copied().map(Entry::Withdrawal));
-                api.proposals.propose(Command::Append(entries)).await.map_err(unavailable)?
+                api.proposals.propose_on(basis, Command::Append(entries)).await.map_err(unavailable)?
             }
-            (false, _) => commit(api, &swap).await?,
+            (false, _) => commit(api, basis, &swap).await?,
         };
-        if is_made {
-            return Ok(());
+        let is_outdated = |state: &State| basis.is_some_and(|it| !it.holds_in(&state.catalog));
+        if is_made || api.log.read(is_outdated).map_err(unavailable)? {
+            return Ok(is_made);
         }
     }
 }
 
 /// Returns whether `swap` has taken effect, now or at an earlier try. If not, it never will.
-async fn commit(api: &Settings, swap: &Swap) -> Result<bool, Problem> {
+async fn commit(api: &Settings, basis: Option<Basis>, swap: &Swap) -> Result<bool, Problem> {
     let (entries, version) = api.key.seal(swap);
     let (previous, entries) = (swap.previous, encoded(entries));
     if api.log.read(|state| state.config.current().version == previous).map_err(unavailable)? {
         // Commit point.
-        api.proposals.propose(Command::Swap { previous, entries }).await.map_err(unavailable)?;
+        api.proposals.propose_on(basis, Command::Swap { previous, entries }).await.map_err(unavailable)?;
     } else {
         confirmed(api).await?;
     }

@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Extension,
     body::Body,
-    extract::{self, Path},
+    extract::{self, Path, RawQuery},
 };
 use bytes::Bytes;
-use ledger_client::FOLLOW_WAIT;
+use ledger_client::{Basis, FOLLOW_WAIT};
 use protocol::{GroupId, LogUpdate, MAX_ENTRY_BYTES, decode, encode};
 use tlog::Hash;
 use tokio::time::timeout;
@@ -92,7 +92,7 @@ pub(super) async fn append(api: Shared, Extension(caller): Caller, body: Body) -
         Party::Front => Command::AppendWithin(entries.into_iter().map(charged).collect()),
         _ => Command::Append(entries),
     };
-    commit(&api, ids, command).await
+    commit(&api, ids, None, command).await
 }
 
 pub(super) async fn append_fenced(
@@ -103,19 +103,30 @@ pub(super) async fn append_fenced(
 ) -> Result<(), Problem> {
     let entries = entries_of(caller, body).await?;
     let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
-    commit(&api, ids, Command::AppendFenced { group: GroupId(group), read, entries }).await
+    commit(&api, ids, None, Command::AppendFenced { group: GroupId(group), read, entries }).await
 }
 
-pub(super) async fn append_job(api: Shared, Path(jobs): Path<u64>, body: Body) -> Result<(), Problem> {
+pub(super) async fn append_job(
+    api: Shared,
+    Path(jobs): Path<u64>,
+    RawQuery(query): RawQuery,
+    body: Body,
+) -> Result<(), Problem> {
+    let basis = Basis::in_query(query.as_deref())?;
     let entry = read_body(body, MAX_ENTRY_BYTES, APPEND_BODY_TIMEOUT).await?;
     if !matches!(decode(&entry), Ok(protocol::Entry::Job(_))) {
         return Err(Problem::bad_request("malformed", "the body must be a job's entry"));
     }
-    commit(&api, vec![Hash::leaf(&entry)], Command::AppendJob { jobs, entry }).await
+    commit(&api, vec![Hash::leaf(&entry)], basis, Command::AppendJob { jobs, entry }).await
 }
 
 /// Proposes `command`, and waits until the entries `ids` are witnessed.
-async fn commit(api: &Entries, ids: Vec<Hash>, command: Command) -> Result<(), Problem> {
+async fn commit(
+    api: &Entries,
+    ids: Vec<Hash>,
+    basis: Option<Basis>,
+    command: Command,
+) -> Result<(), Problem> {
     api.readiness.require_in_touch()?;
     // The holder checks again. If it refuses, the caller hears why at its next try.
     api.log.read(|state| state.admit(&command)).map_err(unavailable)??;
@@ -125,7 +136,7 @@ async fn commit(api: &Entries, ids: Vec<Hash>, command: Command) -> Result<(), P
             return Ok(true);
         }
         // Commit point. Whatever happens next, some leader will have the entries witnessed.
-        if !api.proposals.propose_entries(command).await? {
+        if !api.proposals.propose_entries(basis, command).await? {
             return Ok(false);
         }
         let witnessed = api.log.wait_for(|state| all_witnessed(state).then_some(true));

@@ -70,8 +70,10 @@ impl<'a> Holder<'a> {
                 self.note_confirmation(elector);
                 self.registers.note_problems(&self.log);
                 let waiting = self.wait(&mut queue).await.into_iter().filter(|it| !it.reply.is_closed());
-                let judge =
-                    |Proposal { command, reply }| (command.is_none_or(|it| self.draft.accept(it)), reply);
+                let judge = |Proposal { command, basis, reply }| {
+                    let is_current = basis.is_none_or(|it| it.holds_in(&self.draft.catalog));
+                    (is_current && command.is_none_or(|it| self.draft.accept(it)), reply)
+                };
                 let verdicts = Vec::from_iter(waiting.map(judge));
                 let _timer = (!verdicts.is_empty()).then(|| self.registers.commits.start());
                 // Even a refusal holds only if nobody had taken over.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{Router, body::Body, extract, routing::post};
-use ledger_client::{APPEND_WAIT, LONGEST_ROUND_WAIT, ROUND_WAIT};
+use ledger_client::{APPEND_WAIT, Basis, LONGEST_ROUND_WAIT, ROUND_WAIT};
 use protocol::encode;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
@@ -39,6 +39,8 @@ pub(crate) struct Proposals {
 /// A command for the holder, or only the question whether it still is that.
 pub(crate) struct Proposal {
     pub command: Option<Command>,
+    /// The command is refused unless this holds.
+    pub basis: Option<Basis>,
     pub reply: oneshot::Sender<Outcome>,
 }
 
@@ -62,9 +64,11 @@ impl Outcome {
 }
 
 pub(crate) fn routes(proposals: Arc<Proposals>) -> Router {
-    let forwarded = async |proposals: extract::State<Arc<Proposals>>, body: Body| {
-        Ok::<_, Problem>(encode(&proposals.queue_here(peers::request(body).await?).await))
-    };
+    let forwarded =
+        async |proposals: extract::State<Arc<Proposals>>, query: extract::RawQuery, body: Body| {
+            let basis = Basis::in_query(query.0.as_deref())?;
+            Ok::<_, Problem>(encode(&proposals.queue_here(peers::request(body).await?, basis).await))
+        };
     Router::new().route(PATH, post(forwarded)).with_state(proposals)
 }
 
@@ -83,12 +87,17 @@ impl Proposals {
     /// Has `command` judged by [`State::accept`] after all that is committed, and returns the verdict once its effect is
     /// committed and can be read here. After an error it may still take effect.
     pub async fn propose(&self, command: Command) -> Result<bool, Unavailable> {
-        self.submit(Some(command), ROUND_WAIT).await
+        self.propose_on(None, command).await
     }
 
-    /// As [`propose`](Self::propose), for a caller that must hear within [`APPEND_WAIT`] if there is no holder.
-    pub async fn propose_entries(&self, command: Command) -> Result<bool, Unavailable> {
-        self.submit(Some(command), APPEND_WAIT).await
+    /// The same, for a command that is refused unless any `basis` holds.
+    pub async fn propose_on(&self, basis: Option<Basis>, command: Command) -> Result<bool, Unavailable> {
+        self.submit(Some(command), basis, ROUND_WAIT).await
+    }
+
+    /// As [`propose_on`](Self::propose_on), for a caller that must hear within [`APPEND_WAIT`] if there is no holder.
+    pub async fn propose_entries(&self, basis: Option<Basis>, command: Command) -> Result<bool, Unavailable> {
+        self.submit(Some(command), basis, APPEND_WAIT).await
     }
 
     /// How long to wait for committed entries to be witnessed. Their cosigning and the commit of its checkpoint may each wait for
@@ -99,18 +108,23 @@ impl Proposals {
 
     /// Waits until all that was committed before this call can be read here.
     pub async fn barrier(&self) -> Result<(), Unavailable> {
-        self.submit(None, ROUND_WAIT).await.map(drop)
+        self.submit(None, None, ROUND_WAIT).await.map(drop)
     }
 
     /// `None` unless this proposer holds the registers, and still does after the commit.
-    async fn queue_here(&self, command: Option<Command>) -> Option<Outcome> {
+    async fn queue_here(&self, command: Option<Command>, basis: Option<Basis>) -> Option<Outcome> {
         let (queue, (reply, outcome)) = (self.queue.borrow().clone()?, oneshot::channel());
-        queue.send(Proposal { command, reply }).await.ok()?;
+        queue.send(Proposal { command, basis, reply }).await.ok()?;
         outcome.await.ok()
     }
 
     /// It gives up after `patience`, unless the keepers go on confirming a holder. They are then only far away.
-    async fn submit(&self, command: Option<Command>, patience: Duration) -> Result<bool, Unavailable> {
+    async fn submit(
+        &self,
+        command: Option<Command>,
+        basis: Option<Basis>,
+        patience: Duration,
+    ) -> Result<bool, Unavailable> {
         let mut standings = self.elector.standings();
         let insist = async {
             loop {
@@ -124,7 +138,7 @@ impl Proposals {
                 };
                 let sent = Instant::now();
                 let outcome = tokio::select! {
-                    outcome = self.send_to(holder, &command) => outcome,
+                    outcome = self.send_to(holder, &command, basis) => outcome,
                     () = async { _ = standings.wait_for(|now| now.leader != leader).await } => continue,
                 };
                 match outcome {
@@ -149,10 +163,16 @@ impl Proposals {
         }
     }
 
-    async fn send_to(&self, holder: usize, command: &Option<Command>) -> Option<Outcome> {
+    async fn send_to(
+        &self,
+        holder: usize,
+        command: &Option<Command>,
+        basis: Option<Basis>,
+    ) -> Option<Outcome> {
+        let path = basis.map_or(PATH.into(), |it| it.added_to(PATH));
         match self.elector.peers.iter().find(|peer| peer.rank == holder) {
-            Some(peer) => peer.ask(PATH, command, LONGEST_ROUND_WAIT).await.ok()?,
-            None => self.queue_here(command.clone()).await,
+            Some(peer) => peer.ask(&path, command, LONGEST_ROUND_WAIT).await.ok()?,
+            None => self.queue_here(command.clone(), basis).await,
         }
     }
 }

@@ -31,12 +31,12 @@ impl Shared {
         if !is_stage {
             return Ok(());
         }
-        let Notes { rollout, team, readers, .. } = Notes::of(job);
-        // Whoever may read the stage is shown its rates.
+        let (Notes { rollout, team, .. }, readers) = (Notes::of(job), neighbours.readers_with(job));
+        // A rollout is open to a team as a whole, or not at all.
         let is_measured = |name: &String| {
             live().filter(|it| it.name == *name && part(it) == Some((candidate, false))).any(|it| {
-                let notes = Notes::of(it);
-                it.slots.covers(job.slots) && (&notes.team, &notes.readers) == (&team, &readers)
+                let its = neighbours.audience_of(name);
+                it.slots.covers(job.slots) && (&its.team, &its.readers) == (&team, &readers)
             })
         };
         let is_sound = Stage::of(job).and(rollout).is_some_and(|it| {

@@ -2,15 +2,18 @@
 //!
 //! Every front does this. They all work out the same verdict from the log, and to retire a job twice is harmless, so any one will do.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use protocol::{Catalog, Hash, Slot};
-use question::Stage;
+use ledger_client::Basis;
+use protocol::{Hash, Slot};
 use results::RolloutState;
 use tokio::time::sleep;
 use transport::Problem;
 
-use super::Shared;
+use super::{Logged, Shared, stage_of};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// After a failure, or while a release is on its way.
@@ -19,16 +22,25 @@ const LONG_PAUSE: Duration = Duration::from_secs(10);
 /// What needs no second look.
 #[derive(Default)]
 struct Seen {
-    log_size: u64,
-    /// A stage, and how many releases its rollout had.
-    judged: Option<(Hash, usize)>,
+    basis: Option<Basis>,
+    /// For each rollout, its last stage and how many releases it had.
+    judged: BTreeMap<String, (Hash, usize)>,
+}
+
+/// What is to be done about a rollout.
+enum Finding {
+    Sound,
+    /// A release is on its way.
+    Waiting,
+    /// Its jobs are to be retired, for this reason.
+    Over(&'static str),
 }
 
 /// It never ends.
 pub(in crate::engineers) async fn watch(shared: Shared) {
     let mut seen = Seen::default();
     loop {
-        let looked = shared.look_at_rollout(&mut seen).await;
+        let looked = shared.look_at_rollouts(&mut seen).await;
         let is_done = looked.unwrap_or_else(|problem| {
             tracing::warn!(why = problem.detail, "cannot see to a rollout");
             false
@@ -39,41 +51,54 @@ pub(in crate::engineers) async fn watch(shared: Shared) {
 
 impl Shared {
     /// Returns whether there is nothing more to do until the log grows.
-    async fn look_at_rollout(&self, seen: &mut Seen) -> Result<bool, Problem> {
-        let look = |catalog: &Catalog| {
-            let size = catalog.position().size();
-            (size != seen.log_size).then(|| (size, on_offer(catalog)))
-        };
-        let Some((log_size, name)) = self.mirror.read(look).flatten() else { return Ok(true) };
-        if let Some(rollout) = name.map(|it| self.rollout(&it)).transpose()?.filter(|it| !it.live.is_empty())
-        {
-            let judged = Some((rollout.last().id(), rollout.releases));
-            if rollout.state == RolloutState::Promoted {
-                // The front that promoted it may have failed half way.
-                self.end(rollout).await?;
-            } else if seen.judged != judged {
-                match self.judge(&rollout).await? {
-                    (report, _) if report.verdict.stops() => {
-                        self.end(rollout).await?;
-                        tracing::warn!(
-                            name = report.name,
-                            verdict = report.verdict.code(),
-                            "stopped a rollout"
-                        );
-                    }
-                    (_, true) => return Ok(false),
-                    (_, false) => seen.judged = judged,
-                }
+    async fn look_at_rollouts(&self, seen: &mut Seen) -> Result<bool, Problem> {
+        let Some(basis) = self.basis().ok().filter(|it| seen.basis != Some(*it)) else { return Ok(true) };
+        let names = self.read(|catalog| {
+            let jobs = catalog.jobs_ending_after(Slot::at(catalog.position().time())).map(|it| &it.job);
+            let stages = jobs.filter(|it| stage_of(it).is_some() && !self.groups.is_retired(it));
+            Ok(BTreeSet::from_iter(stages.map(|it| it.name.clone())))
+        })?;
+        seen.judged.retain(|name, _| names.contains(name));
+        let mut is_done = true;
+        for name in names {
+            // Its stage may have ended early, and left the name to another job.
+            let Ok(rollout) = self.rollout(&name) else { continue };
+            let judged = (rollout.last().id(), rollout.releases);
+            match self.finding(&rollout, seen.judged.get(&name) == Some(&judged)).await? {
+                Finding::Sound => _ = seen.judged.insert(name, judged),
+                Finding::Waiting => is_done = false,
+                Finding::Over(_) => self.stop(&name).await?,
             }
         }
-        seen.log_size = log_size;
-        Ok(true)
+        seen.basis = is_done.then_some(basis);
+        Ok(is_done)
     }
-}
 
-/// The name of the rollout that phones are joining.
-fn on_offer(catalog: &Catalog) -> Option<String> {
-    let mut jobs = catalog.current_offer(Slot::at(catalog.position().time()))?.layout().jobs();
-    // Few questions need be parsed.
-    jobs.find(|it| it.question.contains("\"attach\"") && Stage::of(it).is_some()).map(|it| it.name.clone())
+    /// A rollout that `was_judged` has had no release since.
+    async fn finding(&self, rollout: &Logged, was_judged: bool) -> Result<Finding, Problem> {
+        Ok(match rollout.state {
+            _ if !rollout.has_live_stage => Finding::Sound,
+            // The front that promoted it may have failed half way.
+            RolloutState::Promoted => Finding::Over("promoted"),
+            _ if rollout.is_unguarded => Finding::Over("a rate is no longer measured"),
+            _ if was_judged => Finding::Sound,
+            _ => match self.judge(rollout).await? {
+                (report, _) if report.verdict.stops() => Finding::Over(report.verdict.code()),
+                (_, true) => Finding::Waiting,
+                (_, false) => Finding::Sound,
+            },
+        })
+    }
+
+    /// That is for good, so it is decided again on all that the ledger knows.
+    async fn stop(&self, name: &str) -> Result<(), Problem> {
+        loop {
+            let (basis, rollout) = (self.catch_up().await?, self.rollout(name)?);
+            let Finding::Over(why) = self.finding(&rollout, false).await? else { return Ok(()) };
+            if self.end(basis, rollout).await? {
+                tracing::warn!(name, why, "stopped a rollout");
+                return Ok(());
+            }
+        }
+    }
 }
