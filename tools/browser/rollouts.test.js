@@ -14,6 +14,7 @@ browse("a better model is promoted, and the next is started, widened and rolled 
   await page.getByRole("link", { name: "trial" }).click();
   await see(page, "Model 2 is better");
   await see(page.getByRole("row", { name: /^missed/ }).first(), "better");
+  await see(page.getByRole("row", { name: /^overruled/ }).first(), /−[\d.]+ points \(−/);
   await inspect(page, "verdict");
   await press("Promote");
   await see(page, "Its model was promoted");

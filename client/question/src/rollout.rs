@@ -93,7 +93,7 @@ impl Question {
         is_sound.then_some(Stage { candidate, percent })
     }
 
-    fn has_arms(&self, job: &Job) -> bool {
+    pub(crate) fn has_arms(&self, job: &Job) -> bool {
         matches!(&job.dimensions[..], [arms] if !job.is_opaque() && arms.domain.size() == 2)
             && job.max_cohorts == 1
             && !self.rollup

@@ -12,7 +12,12 @@ pub fn sentence(job: &Job) -> String {
     let meaning = |name: &String| question.select.get(name).map(ToString::to_string);
     let mut words = format!("It counts {}", question.rows_in_words());
     words.extend(question.filter.iter().map(|test| format!(" where {test}")));
-    let columns = question.dimensions(job).map(|it| meaning(&it.column).unwrap_or_else(|| it.column.clone()));
+    // A phone puts its arm in the place of whatever that dimension selects.
+    let rollout = question.rollout.filter(|_| question.has_arms(job));
+    let arm = rollout.map(|it| format!("whether the phone runs the model {}", it.candidate.short()));
+    let columns = question
+        .dimensions(job)
+        .map(|it| arm.clone().or(meaning(&it.column)).unwrap_or_else(|| it.column.clone()));
     words.extend(
         columns.enumerate().map(|(at, it)| format!("{} by {it}", if at == 0 { "," } else { " and" })),
     );
@@ -22,6 +27,9 @@ pub fn sentence(job: &Job) -> String {
     }
     if question.has_means() {
         words += ", in all or on average over a phone's rows";
+    }
+    if let Some(stage) = question.stage(job) {
+        words += &format!(", and it has {}% of phones run that model", stage.percent);
     }
     words + "."
 }

@@ -206,7 +206,7 @@ pub fn share_free(jobs: &[Arc<CheckedJob>], renewing: &[Arc<CheckedJob>], period
     let limits = Limits::default();
     let reserved = |job: &Arc<CheckedJob>| {
         let end = if renewing.iter().any(|it| it.id() == job.id()) { Slot(u32::MAX) } else { job.slots.end };
-        limits.would_accept(job, []).is_ok().then(|| (Slots { end, ..job.slots }, limits.share_of_day(job)))
+        crate::suits_real_phones(job).then(|| (Slots { end, ..job.slots }, limits.share_of_day(job)))
     };
     let reserved = Vec::from_iter(jobs.iter().filter_map(reserved));
     // The sum rises only where a job starts.

@@ -89,7 +89,7 @@ impl Report {
             endorsers: Endorser::all(catalog, endorsers, Slot::at(head.time()).day()),
             blobs_checked: 0,
             keys_checked: catalog.keys().count(),
-            jobs: jobs.into_iter().map(JobAccount::of).collect(),
+            jobs: jobs.into_iter().map(|it| JobAccount::of(catalog, it)).collect(),
             loss_now: loss_until(&checked, Slot::at(head.time()).day()),
             loss_worst: worst_loss_with_renewals(catalog, Slot::at(head.time()).day()),
             readers,
@@ -125,11 +125,13 @@ pub fn worst_loss_with_renewals(catalog: &Catalog, today: Day) -> Loss {
 }
 
 impl JobAccount {
-    fn of(LoggedJob { job, releases, .. }: &LoggedJob) -> Self {
+    fn of(catalog: &Catalog, LoggedJob { job, releases, .. }: &LoggedJob) -> Self {
+        let candidate = question::Rollout::of(job).and_then(|it| catalog.models().get(&it.candidate));
+        let version = candidate.map(|it| format!(" That is model {}.", it.version)).unwrap_or_default();
         Self {
             id: job.id(),
             name: job.name.clone(),
-            question: question::sentence(job),
+            question: question::sentence(job) + &version,
             slots: job.slots,
             releases: releases.len(),
             spending: spending(job, releases.values().map(|entry| (entry.slots, entry.share))),

@@ -2,7 +2,7 @@
 //! as other jobs' releases come out.
 
 use protocol::{Catalog, CheckedJob, Job, Release, ReleaseEntry, Slot, Slots};
-use query::{Fleet, FleetError, HeldBack, Schema, Total, Turnout};
+use query::{FleetError, HeldBack, Schema, Total, Turnout};
 use question::Question;
 
 use crate::{Audience, coverage::uploads_in};
@@ -30,7 +30,7 @@ pub struct Sources {
 
 /// For a job whose share is not measured.
 pub fn forecast(job: &Job, schema: &Schema) -> Result<HeldBack, FleetError> {
-    Ok(HeldBack::forecast(query::plan(job, schema, &Fleet::default())?.phone.share_held_back))
+    query::share_held_back(job, schema).map(HeldBack::forecast)
 }
 
 /// Of the job's first period, and of the latest other one that ends by `end`.

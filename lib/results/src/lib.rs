@@ -18,6 +18,8 @@ mod lacks;
 mod measured;
 mod names;
 mod noisy;
+#[cfg(test)]
+mod odd_jobs;
 mod periods;
 mod presented;
 mod prometheus;

@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use protocol::{Catalog, CheckedJob};
-use question::Notes;
+use protocol::{Catalog, CheckedJob, Hash};
+use question::{LeadsInto, Notes};
+use serde::Deserialize;
 
 /// Among a job's readers, it stands for every token.
 pub const EVERYONE: &str = "*";
@@ -21,19 +22,46 @@ pub struct Audience {
 impl Audience {
     /// That of the jobs with this `name`.
     pub fn of(catalog: &Catalog, name: &str) -> Self {
-        Self::among(catalog.jobs_named(name).iter())
+        Self::among(catalog.jobs_named(name))
     }
 
     /// That of these `namesakes`, oldest first. A job that lists no readers keeps those of the job before it.
-    pub fn among<'a>(namesakes: impl DoubleEndedIterator<Item = &'a Arc<CheckedJob>>) -> Self {
-        let mut newest_first = namesakes.rev();
-        let newest = newest_first.next().map(|job| Notes::of(job)).unwrap_or_default();
-        // Only a team's jobs have readers. A name never loses its team, not even to a term from a ledger that knew of no teams.
-        let earlier = newest_first.filter(|job| job.notes.contains("team")).map(|job| Notes::of(job));
-        let mut earlier = earlier.filter(|it| !it.team.is_empty()).peekable();
-        let team =
-            Some(newest.team).filter(|it| !it.is_empty()).or_else(|| Some(earlier.peek()?.team.clone()));
-        let readers = newest.readers.or_else(|| earlier.find_map(|it| it.readers));
-        Self { team: team.unwrap_or_default(), readers: readers.filter(|it| !it.contains(EVERYONE)) }
+    pub fn among(namesakes: &[Arc<CheckedJob>]) -> Self {
+        let newest_first = namesakes.iter().enumerate().rev();
+        let mut written =
+            newest_first.filter(|(at, job)| !is_echo(job, &namesakes[..*at])).map(|(_, job)| Notes::of(job));
+        let newest = written.next().unwrap_or_default();
+        // Only a team's jobs have readers, and a name never loses its team, not even to notes that cannot be read.
+        let mut earlier = written.filter(|it| !it.team.is_empty()).peekable();
+        let is_unreadable = newest.team.is_empty() && newest.readers.is_some();
+        let team = if is_unreadable {
+            earlier.peek().map(|it| it.team.clone()).unwrap_or_default()
+        } else {
+            newest.team
+        };
+        let readers =
+            newest.readers.or_else(|| earlier.take_while(|_| !team.is_empty()).find_map(|it| it.readers));
+        Self { team, readers: readers.filter(|it| !it.contains(EVERYONE)) }
     }
+}
+
+/// Whether `job` is a term or a lead-in that says nothing new of this. It copies one of the `earlier` jobs, whose word a later one
+/// may have replaced. A ledger that knew of no teams left that word out.
+fn is_echo(job: &CheckedJob, earlier: &[Arc<CheckedJob>]) -> bool {
+    /// A name has many terms, and these are far quicker to read than all their notes.
+    #[derive(Deserialize)]
+    struct Said {
+        team: Option<String>,
+        readers: Option<BTreeSet<String>>,
+        renewal_of: Option<Hash>,
+        leads_into: Option<LeadsInto>,
+    }
+    let said = |job: &CheckedJob| serde_json::from_str::<Said>(&job.notes).ok();
+    let Some(Said { team, readers, renewal_of, leads_into }) = said(job) else { return false };
+    let origin =
+        renewal_of.or(leads_into.map(|it| it.job)).and_then(|id| earlier.iter().rfind(|it| it.id() == id));
+    origin.is_some_and(|origin| {
+        team.is_none()
+            || said(origin).is_some_and(|it| it.team.is_none() || (it.team, it.readers) == (team, readers))
+    })
 }

@@ -11,7 +11,9 @@ use axum::{
     routing::{get, post},
 };
 use deployment::Deployment;
-use front::api::{Client, Error, JobReport, NewRollout, Query, UnknownShare, VerifiedLog, VerifyingClient};
+use front::api::{
+    Client, Error, JobReport, NewRollout, Query, Seen, UnknownShare, VerifiedLog, VerifyingClient,
+};
 use protocol::{Endorsers, Hash, Slot, Slots, Trust};
 use query::{HeldBack, Schema};
 use results::{
@@ -69,11 +71,19 @@ async fn alerts(State(reader): State<Arc<Reader>>) -> Result<Json<Vec<results::W
 }
 
 /// The front compiles the SQL, and could log another job in its place.
-async fn create(State(reader): State<Arc<Reader>>, body: Bytes) -> Result<Json<JobReport>, Problem> {
+async fn create(
+    State(reader): State<Arc<Reader>>,
+    seen: Seen,
+    body: Bytes,
+) -> Result<Json<JobReport>, Problem> {
     let query: Query = parse(&body)?;
     let verify = async {
         let schema = reader.client.schema_for_jobs(reader.schema.as_ref()).await?;
-        reader.client.create_sql_job(&query).await?.verified_against(&query, &schema, &reader.trust)
+        reader.client.having(seen).create_sql_job(&query).await?.verified_against(
+            &query,
+            &schema,
+            &reader.trust,
+        )
     };
     verify.await.map(Json).map_err(as_problem)
 }
@@ -185,21 +195,23 @@ async fn start_rollout(State(reader): State<Arc<Reader>>, body: Bytes) -> AboutR
 async fn widen_rollout(
     State(reader): State<Arc<Reader>>,
     Path(name): Path<String>,
+    seen: Seen,
     body: Bytes,
 ) -> AboutRollout {
-    reader.judged(&name, reader.client.widen_rollout(&name, parse(&body)?).await).await
+    reader.judged(&name, reader.client.having(seen).widen_rollout(&name, parse(&body)?).await).await
 }
 
 async fn promote_rollout(
     State(reader): State<Arc<Reader>>,
     Path(name): Path<String>,
+    seen: Seen,
     body: Bytes,
 ) -> AboutRollout {
-    reader.judged(&name, reader.client.promote_rollout(&name, parse(&body)?).await).await
+    reader.judged(&name, reader.client.having(seen).promote_rollout(&name, parse(&body)?).await).await
 }
 
-async fn roll_back(State(reader): State<Arc<Reader>>, Path(name): Path<String>) -> AboutRollout {
-    reader.judged(&name, reader.client.roll_back(&name).await).await
+async fn roll_back(State(reader): State<Arc<Reader>>, Path(name): Path<String>, seen: Seen) -> AboutRollout {
+    reader.judged(&name, reader.client.having(seen).roll_back(&name).await).await
 }
 
 fn parse<T: serde::de::DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {

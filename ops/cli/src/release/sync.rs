@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +19,10 @@ use crate::{
 
 /// In each name's folder. It has the [basis](VerifyingClient::basis) of each file that is current, by its path there.
 const BASES: &str = ".bases";
+/// Also there. It takes the files whose numbers are now refused, so that a warehouse no longer reads them.
+const REFUSED: &str = ".refused";
+/// What file systems allow.
+const MAX_NAME_BYTES: usize = 255;
 const LOCK: &str = ".lock";
 
 #[derive(clap::Args)]
@@ -78,7 +82,16 @@ impl Copier {
         let known = fs::read(folder.join(BASES)).ok().and_then(|it| serde_json::from_slice(&it).ok());
         let known: BTreeMap<String, Hash> = known.unwrap_or_default();
         let (mut bases, mut outcome) = (known.clone(), Ok(()));
-        for file in wanted(&jobs, &releases) {
+        let files = wanted(&jobs, &releases, ReleaseStanding::Released);
+        // Its build was endorsed when it was copied.
+        for file in wanted(&jobs, &releases, ReleaseStanding::Unattested) {
+            let path = format!("{}.{}", file.path, self.format.name());
+            if files.iter().all(|it| it.path != file.path) {
+                bases.remove(&path);
+                set_aside(&folder, &path)?;
+            }
+        }
+        for file in files {
             let (path, basis) =
                 (format!("{}.{}", file.path, self.format.name()), self.basis(&jobs, &file).await);
             if known.get(&path) == Some(&basis) && folder.join(&path).exists() {
@@ -89,7 +102,8 @@ impl Copier {
                 Ok(is_settled) => bases.extend(is_settled.then_some((path, basis))),
                 // What went wrong with one release need not hold for later ones.
                 Err(why) if matches!(why.downcast_ref(), Some(api::Error::Unattested(_))) => {
-                    outcome = Err(why)
+                    set_aside(&folder, &path)?;
+                    outcome = Err(why);
                 }
                 Err(why) => {
                     outcome = Err(why);
@@ -141,9 +155,25 @@ impl Copier {
     }
 }
 
-/// The files for a name's `releases`, which are of these `jobs`.
-fn wanted(jobs: &BTreeMap<Hash, VerifiedJob>, releases: &[ReleaseSummary]) -> Vec<Wanted> {
-    let is_out = |it: &&ReleaseSummary| it.standing == ReleaseStanding::Released;
+/// Moves the file at `path` in a name's `folder` out of the mirror, if there is one.
+fn set_aside(folder: &Path, path: &str) -> Result<()> {
+    let (file, refused) = (folder.join(path), folder.join(REFUSED));
+    if !file.exists() {
+        return Ok(());
+    }
+    // With another ending, since a pattern such as `**/*.csv` may look into any folder.
+    let moved = fs::create_dir_all(&refused)
+        .and_then(|()| fs::rename(&file, refused.join(path.replace('/', "_") + REFUSED)));
+    moved.with_context(|| format!("cannot move {} aside", file.display()))
+}
+
+/// The files for those of a name's `releases` that have this `standing`. They are of these `jobs`.
+fn wanted(
+    jobs: &BTreeMap<Hash, VerifiedJob>,
+    releases: &[ReleaseSummary],
+    standing: ReleaseStanding,
+) -> Vec<Wanted> {
+    let is_out = |it: &&ReleaseSummary| it.standing == standing;
     let by_day = BTreeSet::from_iter(jobs.iter().filter(|it| ByDay::of(&it.1.job).is_some()).map(|it| it.0));
     let (instalments, others): (Vec<ReleaseSummary>, Vec<_>) =
         releases.iter().partition(|it| by_day.contains(&it.job));
@@ -174,7 +204,16 @@ fn wanted(jobs: &BTreeMap<Hash, VerifiedJob>, releases: &[ReleaseSummary]) -> Ve
 fn folder_name(job: &str) -> String {
     let is_plain = |at: usize, it: char| it.is_alphanumeric() || it == '-' || at > 0 && "_.".contains(it);
     let escaped = |it: char| it.to_string().bytes().map(|byte| format!("%{byte:02X}")).collect();
-    job.char_indices().map(|(at, it)| if is_plain(at, it) { it.to_string() } else { escaped(it) }).collect()
+    let name: String = job
+        .char_indices()
+        .map(|(at, it)| if is_plain(at, it) { it.to_string() } else { escaped(it) })
+        .collect();
+    if name.len() <= MAX_NAME_BYTES {
+        return name;
+    }
+    // No other folder has a tilde.
+    let ending = format!("~{}", Hash::of(job.as_bytes()));
+    name[..name.floor_char_boundary(MAX_NAME_BYTES - ending.len())].to_owned() + &ending
 }
 
 #[cfg(test)]
@@ -185,5 +224,13 @@ mod tests {
             ["../a b", "/x", "città-1.a", "_a", "€", " AC", "%2Fx"].map(super::folder_name),
             ["%2E.%2Fa%20b", "%2Fx", "città-1.a", "%5Fa", "%E2%82%AC", "%20AC", "%252Fx"]
         );
+    }
+
+    #[test]
+    fn the_longest_names_have_folders_of_their_own() {
+        let folder = tempfile::tempdir().unwrap();
+        for name in ["🔥".repeat(25), "🔥".repeat(24) + "é", " ".repeat(99) + "a"] {
+            std::fs::create_dir(folder.path().join(super::folder_name(&name))).unwrap();
+        }
     }
 }

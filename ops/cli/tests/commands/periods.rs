@@ -79,4 +79,15 @@ async fn a_copy_follows_new_releases_and_changed_marks_and_weeks_are_summed_ever
     stage.site.fails("release sum daily --per year", "week and month");
     let mut console = stage.site.start("console");
     tokio::task::block_in_place(|| in_a_browser("periods.test.js", &[("LINK", &link(&mut console))]));
+
+    // Numbers that the reader now refuses leave the copy.
+    let audited: serde_json::Value = serde_json::from_slice(&stage.site.output("audit --json").0).unwrap();
+    let build = audited["builds"][0]["measurement"].as_str().unwrap();
+    let distrusted = stage.site.deployment().path().join("public/distrusted.txt");
+    fs::write(&distrusted, format!("{build}\n")).unwrap();
+    stage.site.fails("release sync warehouse --format jsonl", "not up to date");
+    let left = files(&stage.site.path("warehouse"));
+    assert!(!left.is_empty() && left.keys().all(|it| it.ends_with(".refused")), "{:?}", left.keys());
+    fs::remove_file(distrusted).unwrap();
+    assert!(sync(&stage).1.contains_key(&path));
 }

@@ -7,6 +7,7 @@ import { HOUR, label, time } from "../words.js";
 /**
  * @typedef {object} Alert
  * @property {string} job
+ * @property {{ of: string }} watch
  * @property {string[]} dimensions
  * @property {any[]} labels
  * @property {{ start: number, end: number }} slots
@@ -39,9 +40,11 @@ function ofJob({ job, until, has_baseline: hasBaseline, alerts }) {
 }
 
 /** @param {Alert} alert */
-function row({ job, dimensions, labels, slots, ended, text }) {
+function row({ job, watch, dimensions, labels, slots, ended, text }) {
   const choices = labels.map((value, at) => [dimensions[at] === "model_version" ? "model" : `where.${dimensions[at]}`, label(value)]);
-  const href = `#/results/${encodeURIComponent(job)}?${new URLSearchParams([...choices, ["at", String(slots.start)]])}`;
+  // The page would otherwise choose a number, a length of release and two models of its own.
+  const shown = { count: watch.of, every: String(slots.end - slots.start), at: String(slots.start), model: "", against: "" };
+  const href = `#/results/${encodeURIComponent(job)}?${new URLSearchParams({ ...shown, ...Object.fromEntries(choices) })}`;
   return [
     h("a", { href }, labels.map(label).join(" · ") || "All phones"),
     ended === null ? badge("bad", "firing") : [badge("plain", "over"), aside(time(ended * HOUR))],

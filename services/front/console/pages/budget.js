@@ -43,7 +43,7 @@ function ofTeam({ team, quota, held, free, largest_epsilon: largest, jobs }, unn
       fact("Free", percent(free.privacy), `${percent(free.delta)} of delta, ${percent(free.work)} of work`),
       fact("Largest ε that fits", String(largest), "for one more job of 28 days"),
     ),
-    jobs.length > 0 && table(["Job", "ε", "Holds", "Of delta", "Of work"], jobs.map(row)),
+    jobs.length > 0 && table(["Job", "Epsilon", "Holds", "Of delta", "Of work"], jobs.map(row)),
   );
 }
 

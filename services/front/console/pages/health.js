@@ -29,7 +29,7 @@ export async function health({ signal }) {
   }
   await look();
   keepAsking(signal, () => look().catch(fail));
-  return page(heading("Health", "The cluster as this front sees it, refreshed every few seconds."), verdict, details);
+  return page(heading("Health", ["The cluster as this front sees it, refreshed every few seconds. Phones also need the relays and the issuer, which only ", h("code", {}, "tally status"), " checks."]), verdict, details);
 }
 
 /** What a group's weight means for it. */
@@ -40,24 +40,24 @@ function share(weight, { groups }) {
 
 const isServing = ({ state }) => TONES[state] === "good";
 
-/** The worst that is so. */
+/** The worst that is so. A front knows nothing of the relays and the issuer, so it never says that phones can check in. */
 function judge(health, sets) {
   const stopped = sets.find(([, replicas]) => !replicas.some(isServing));
   const ailing = sets.flatMap(([, replicas]) => replicas).filter((replica) => !isServing(replica));
-  if (stopped)
-    return ["bad", `${stopped[0]} is not serving. Uploads or releases wait until most of its replicas are back.`];
+  const isDown = stopped?.[1].filter(({ state }) => state === "down").length > stopped?.[1].length / 2;
+  if (isDown) return ["bad", `${stopped[0]} is not serving. Uploads or releases wait until most of its replicas are back.`];
+  // Its replicas are up, so the fault may lie with those that they wait for.
+  const cause = (replicas) => replicas.find(({ state, note }) => state !== "down" && note)?.note;
+  const why = stopped && (cause(health.ledger) ?? cause(stopped[1]));
+  if (stopped) return ["bad", `${stopped[0]} is up, but not serving${why ? `: ${why}` : ""}.`];
   if (!health.has_offer)
     return ["waiting", "Phones cannot check in: they have nothing on offer. The ledger’s notes say why."];
-  if (health.ledger.some(({ state, note }) => state === "leader" && note))
-    return ["waiting", "The ledger is held up. Its leader’s note says why."];
-  if (ailing.length > 0)
-    return [
-      "waiting",
-      `Phones can check in, but ${count(ailing.length, "replica")} ${ailing.length === 1 ? "is" : "are"} not serving.`,
-    ];
+  const heldUp = cause(health.ledger.filter(({ state }) => state === "leader"));
+  if (heldUp) return ["waiting", `The ledger is held up: ${heldUp}.`];
+  if (ailing.length > 0) return ["waiting", `${count(ailing.length, "replica")} ${ailing.length === 1 ? "is" : "are"} not serving.`];
   if (health.groups.flatMap(({ replicas }) => replicas).some(({ state, note }) => state === "serving" && note))
-    return ["waiting", "Phones can check in, but an aggregator is held up. Its note says why."];
-  return ["good", "Every replica is serving, and phones can check in."];
+    return ["waiting", "An aggregator is held up. Its note says why."];
+  return ["good", "Every replica of the ledger and the aggregators is serving."];
 }
 
 function replicaSet([title, replicas, ...facts]) {
@@ -77,7 +77,8 @@ function replicaSet([title, replicas, ...facts]) {
   return card(title, aside([serving, ...facts].join("; ")), rows);
 }
 
-const witnesses = ({ witnesses }) =>
+/** While the ledger waits, a signature on its last checkpoint says nothing of a witness now. */
+const witnesses = ({ witnesses, ledger }) =>
   card(
     "Witnesses",
     aside(
@@ -85,6 +86,6 @@ const witnesses = ({ witnesses }) =>
     ),
     table(
       ["Witness", "Latest checkpoint"],
-      witnesses.map((witness) => [witness.name, cosigning(witness)]),
+      witnesses.map((witness) => [witness.name, cosigning(witness, !ledger.some(({ state, note }) => state === "leader" && !note))]),
     ),
   );

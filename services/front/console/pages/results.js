@@ -37,6 +37,7 @@ export async function results({ id, query, signal }) {
   id ||= encodeURIComponent((jobs.find((job) => job.releases_charged > 0 && job.owner !== OWN_JOBS) ?? jobs.find((job) => job.owner !== OWN_JOBS) ?? jobs[0]).name);
   id = encodeURIComponent(decodeURIComponent(id));
   const report = await get(`jobs/${id}`);
+  if (id === report.summary.id && report.summary.amended_at === report.job.slots.start) return replaced(report, { query, signal });
   const who = await caller();
   let [schema, fetched] = [await presentSchema(), new Map()];
   const [body, trouble, standing] = [h("div", { class: "page" }), h("div"), h("div")];
@@ -44,8 +45,9 @@ export async function results({ id, query, signal }) {
 
   const retire = h("button", { onclick: () => withdraw().catch((error) => redraw(trouble, complaint(error.message))) }, "Retire");
   async function withdraw() {
+    const { newest } = current;
     if (!confirm(`Retire “${report.job.name}”? Phones stop answering it, and its share of their budget is freed. This cannot be undone.`)) return;
-    await post(`jobs/${id}/retire`, "null");
+    await post(`jobs/${id}/retire?${new URLSearchParams(newest && { seen: newest })}`, "null");
     await showWhatIsNew();
   }
 
@@ -115,6 +117,14 @@ export async function results({ id, query, signal }) {
   // A name proves nothing: the operator can log another question under it.
   const asked = h("p", { class: "aside asked" }, `This is job ${report.summary.id}. `, terms(report.job).join(" "));
   return page(title, standing, trouble, body, asked);
+}
+
+/** A job that was amended before it began has no releases but its lead-in's. */
+async function replaced({ summary, job }, address) {
+  const leadIn = summary.lead_in && (await get("transparency")).jobs.find((it) => it.summary.leads_into === summary.id);
+  if (leadIn) return results({ ...address, id: leadIn.summary.id });
+  const link = h("a", { class: "button primary", href: `#/results/${encodeURIComponent(job.name)}` }, "See the amendment");
+  return notice("h1", job.name, "This job was amended before it began, so it has no results.", link);
 }
 
 const canBeRetired = ({ state, renews, owner }) => owner !== OWN_JOBS && state !== "retired" && (state !== "ended" || renews);

@@ -95,8 +95,8 @@ async function draw() {
 }
 
 /** The ledger publishes as soon as a quorum has signed, so a missing signature is no sign of trouble. */
-export const cosigning = ({ cosigned_at: at }) =>
-  at === null ? badge("plain", "not waited for") : badge("good", `signed ${time(at)}`);
+export const cosigning = ({ cosigned_at: at }, isHeldUp = false) =>
+  at === null ? badge("plain", isHeldUp ? "not signed" : "not waited for") : badge(isHeldUp ? "plain" : "good", `signed ${time(at)}`);
 
 const section = (title, purpose, entries, show) =>
   card(
@@ -153,7 +153,8 @@ const reader = ({ measurement, published, keys, slots }) => [
   [dates(slots), " ", !published && badge("waiting", "not published, so phones refuse")],
 ];
 
-const inUse = ({ offered }) => (offered ? badge("good", "in use") : badge("plain", "not in the current offer"));
+const inUse = ({ offered, percent }) =>
+  offered || percent ? badge("good", offered ? "in use" : `in use on ${percent}% of phones`) : badge("plain", "not in the current offer");
 
 const download = (hash, name, words) => h("a", { href: `/v1/blobs/${hash}`, download: name, title: hash }, words);
 

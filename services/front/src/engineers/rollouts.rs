@@ -23,14 +23,14 @@ use transport::{Problem, StatusCode};
 
 use super::{
     Shared,
-    changes::{Premise, Seen, changed, is_changed},
+    changes::{Premise, changed, is_changed},
     compute, compute_plan,
     create::{self, Neighbours, check_name, prepare},
     read_document,
     series::Series,
     teams::Caller,
 };
-use crate::api::{JobState, JobSummary, NewRollout, NextStage, Promotion};
+use crate::api::{JobState, JobSummary, NewRollout, NextStage, Promotion, Seen};
 
 /// The latest rollout of one name.
 struct Logged {
@@ -239,7 +239,7 @@ impl Logged {
 }
 
 /// The stage that `job` is, if it is one. Few questions need be parsed for that.
-fn stage_of(job: &Job) -> Option<Stage> {
+pub(super) fn stage_of(job: &Job) -> Option<Stage> {
     job.question.contains("attach").then(|| Stage::of(job)).flatten()
 }
 

@@ -18,7 +18,7 @@ use protocol::{Endorsers, Entry, Job, Slot, Subject, decode, encode};
 use tlog::{Ed25519, Signed, VerifierKey};
 use transport::Problem;
 
-use super::{Shared, starting};
+use super::{Shared, rollouts::stage_of, starting};
 use crate::{
     api::{JobReport, JobSummary, PublicRecord, PublishedBuild, PublishedModel, SignedCheckpoint, Witness},
     mirror::Log,
@@ -105,7 +105,11 @@ impl Shared {
     fn record(&self, log: &Log, review: Review, endorsers: &Endorsers) -> PublicRecord {
         let (catalog, trust) = (&log.catalog, log.catalog.trust());
         let (size, witnessed_time) = (catalog.position().size(), catalog.position().time());
-        let offer = catalog.current_offer(Slot::at(witnessed_time)).map(|offer| offer.offer());
+        let (now, offer) = (Slot::at(witnessed_time), catalog.current_offer(Slot::at(witnessed_time)));
+        let running = offer.into_iter().flat_map(|it| it.layout().jobs()).filter(|it| it.slots.contains(now));
+        let stages = Vec::from_iter(running.filter_map(|it| stage_of(it)));
+        let percent = |id: &_| stages.iter().find(|it| it.candidate == *id).map(|it| it.percent);
+        let offer = offer.map(|offer| offer.offer());
         let offered = |id| offer.is_some_and(|offer| offer.builds.contains(id) || offer.models.contains(id));
         let root = log.tree.root(size).unwrap_or_default();
         let today = Slot::at(witnessed_time).day();
@@ -144,7 +148,11 @@ impl Shared {
                 .collect(),
             models: catalog
                 .in_log_order(catalog.models())
-                .map(|(id, model)| PublishedModel { model: model.clone(), offered: offered(id) })
+                .map(|(id, model)| PublishedModel {
+                    model: model.clone(),
+                    offered: offered(id),
+                    percent: percent(id),
+                })
                 .collect(),
             jobs: jobs.iter().map(report).collect(),
             share_free: self.neighbours_in(catalog, Default::default()).share_free(),
