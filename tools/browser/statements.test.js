@@ -33,7 +33,7 @@ browse("a job that was amended before it began has a page", async (page) => {
 
 browse("an alert opens its own number, length of release and model", async (page) => {
   const { start } = (await api("jobs/warned")).summary.slots;
-  const alert = { job: "warned", watch: { of: "some" }, dimensions: ["model_version"], labels: [3], slots: { start, end: start + 24 }, ended: null, text: "warned: so" };
+  const alert = { job: "warned", watch: { of: "some" }, dimensions: ["model_version"], labels: [{ integer: 3 }], slots: { start, end: start + 24 }, ended: null, text: "warned: so" };
   await page.route("**/api/alerts", (route) => route.fulfill({ json: [{ job: "warned", until: start, has_baseline: true, unwatched: [], alerts: [alert] }] }));
   await visit(page, "Alerts");
   await page.getByRole("link", { name: "3", exact: true }).click();

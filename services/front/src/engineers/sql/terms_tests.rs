@@ -29,7 +29,7 @@ fn deployment() -> Neighbours {
 fn create(all: &mut Neighbours, name: &str, options: &str) -> Result<(), String> {
     let caller = Caller { teams: ["growth".into()].into(), ..Caller::named("zoe") };
     let sql = sql(&format!("epsilon = 2.7{options}"), PHONES);
-    all.take(NamedSql { name: name.into(), sql }, &schema(), Some(&caller)).map_err(|it| it.code.into())
+    all.take(NamedSql { name: name.into(), sql }, &schema(), Some(&caller)).map_err(|it| it.code)
 }
 
 fn edited(job: &Job, edit: impl Fn(&mut Value)) -> Job {
