@@ -30,10 +30,12 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
         say!("{}\n", table(["JOB", "TEAM", "EPSILON", "HOLDS", "OF DELTA", "OF WORK"], jobs));
     }
     say!(
-        "A phone allows all jobs epsilon 4 in 28 days, and {} of that is free.",
+        "A phone allows all jobs epsilon 4 at delta 1e-9 in 28 days, and {} of that is free.",
         percent(report.free.privacy)
     );
-    say!("Shares add up, and epsilons do not. The largest epsilon is for one more job of 28 days.");
+    say!(
+        "Shares add up, and epsilons do not. The largest epsilon is for one more job of 28 days, whose smaller delta raises it."
+    );
     Ok(())
 }
 

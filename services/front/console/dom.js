@@ -95,7 +95,29 @@ export function table(columns, rows, lastRow) {
 
 /** Replaces what `parent` holds, and leaves the keyboard on the control that it was on. */
 export function redraw(parent, ...children) {
-  const focused = parent.contains(document.activeElement) && document.activeElement.id;
-  parent.replaceChildren(...children.flat().filter(isGiven));
-  if (focused) document.getElementById(focused)?.focus({ preventScroll: true });
+  const [focused, fresh] = [parent.contains(document.activeElement) && document.activeElement, h("div", {}, children)];
+  const twin = focused?.id && fresh.querySelector(`#${CSS.escape(focused.id)}`);
+  // A list that left the page would forget the letters typed so far, and the next would choose another option.
+  if (twin instanceof HTMLSelectElement && replaceAround(pathTo(focused, parent), pathTo(twin, fresh))) return;
+  parent.replaceChildren(...fresh.childNodes);
+  if (twin) twin.focus({ preventScroll: true });
+}
+
+const pathTo = (element, root) => (element === root ? [root] : [...pathTo(element.parentElement, root), element]);
+
+/** Replaces all but the elements on the way to a list, if the fresh way leads to the same list. */
+function replaceAround(old, fresh) {
+  const [list, twin] = [old.at(-1), fresh.at(-1)];
+  const values = ({ options }) => JSON.stringify([...options].map(({ value, text }) => [value, text]));
+  const isAlike = (element, at) => at === 0 || element.cloneNode().isEqualNode(fresh[at].cloneNode());
+  if (old.length !== fresh.length || !old.every(isAlike) || values(list) !== values(twin)) return false;
+  if (list.value !== twin.value) list.value = twin.value;
+  for (const [at, kept] of old.slice(1).entries()) {
+    const siblings = [...fresh[at].childNodes];
+    const place = siblings.indexOf(fresh[at + 1]);
+    for (const child of [...old[at].childNodes]) if (child !== kept) child.remove();
+    kept.before(...siblings.slice(0, place));
+    kept.after(...siblings.slice(place + 1));
+  }
+  return true;
 }

@@ -103,7 +103,8 @@ export const label = (value) => String(value.name ?? value.integer);
 /** A job's question and notes are JSON inside its entry. The operator may have logged anything there. */
 export function parsed(text) {
   try {
-    return JSON.parse(text) ?? {};
+    const members = JSON.parse(text);
+    return members instanceof Object ? members : {};
   } catch {
     return {};
   }

@@ -192,3 +192,14 @@ async fn a_rollout_starts_again_that_day_and_goes_on_at_the_same_share() {
         [(START, false), (START.plus(48), true)]
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_whose_amendment_was_retired_is_not_said_to_be_created_again() {
+    let Stage { api, .. } = &Stage::start(Options::default()).await;
+    let first = query("phones", "epsilon = 0.1, start = '2030-01-01'");
+    let logged = persist(async || api.create_sql_job(&first).await).await.job;
+    let amendment =
+        api.create_sql_job(&Query { amend: true, ..query("phones", "epsilon = 0.2") }).await.unwrap();
+    api.retire_job(amendment.summary.id).await.unwrap();
+    assert_eq!([code(api.create_sql_job(&first).await), code(api.create_job(&logged).await)], ["retired"; 2]);
+}

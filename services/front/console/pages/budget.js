@@ -22,7 +22,7 @@ export async function budget() {
   /** @type {{ free: Share, teams: TeamBudget[] }} */
   const { free, teams } = await get("budget");
   const lead =
-    `A phone allows all jobs ε 4 in 28 days, and ${percent(free.privacy)} of that is free. ` +
+    `A phone allows all jobs ε 4 at δ 10⁻⁹ in 28 days, and ${percent(free.privacy)} of that is free. ` +
     "Shares add up, and epsilons do not. Its delta and its work are shared out in the same way.";
   return page(
     heading("Budget", lead),
@@ -41,7 +41,7 @@ function ofTeam({ team, quota, held, free, largest_epsilon: largest, jobs }, unn
       fact("Quota", percent(quota)),
       fact("Held", percent(held.privacy)),
       fact("Free", percent(free.privacy), `${percent(free.delta)} of delta, ${percent(free.work)} of work`),
-      fact("Largest ε that fits", String(largest), "for one more job of 28 days"),
+      fact("Largest ε that fits", String(largest), "for one more job of 28 days. At a job’s smaller δ, the same privacy is a larger ε"),
     ),
     jobs.length > 0 && table(["Job", "Epsilon", "Holds", "Of delta", "Of work"], jobs.map(row)),
   );

@@ -10,7 +10,7 @@ const MAX_SPELLED_OUT = 300;
 const OTHER = "(other)";
 
 /** @type {(job: any, at: number) => boolean} */
-const hasOther = (job, at) => parsed(job.notes).others?.includes(job.dimensions[at].column) ?? false;
+const hasOther = (job, at) => [parsed(job.notes).others].flat().includes(job.dimensions[at].column);
 
 /** How many values the job's dimension number `at` lists. It may also have a position for the others, and one for `ROLLUP`. */
 export function size(job, at) {
@@ -27,7 +27,7 @@ export const keptBy = (job, wanted) => job.dimensions.filter((_, at) => wanted[a
 
 /** What can be charted: the job's rates, its other measures, its counts, its uploads, and then any rates of its counts for each 1,000. */
 export function metrics(job, hasRates) {
-  const { parts = [] } = parsed(job.notes);
+  const parts = [parsed(job.notes).parts].flat();
   const measures = job.measures.map((measure) => ({ name: measure.name, measure, isRate: isRate(measure) }));
   const counts = job.counters.map(({ name }, at) => ({ name, column: at + 1 })).filter(({ name }) => !parts.includes(name));
   const uploads = { name: "uploads", column: 0 };
