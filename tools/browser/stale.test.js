@@ -59,11 +59,21 @@ browse("a job is neither retired nor amended once somebody else has amended it",
   const asking = (epsilon) => sql(epsilon, "COUNT(*) AS n FROM check_ins");
   const amend = (epsilon) => send("sql/jobs", { name: "phones", sql: asking(epsilon), amend: true });
   await send("sql/jobs", { name: "phones", sql: asking("0.1, start = '2030-01-01'") });
+  // The newest job of the name is then not the one to be amended.
+  await send("sql/jobs", { name: "phones", sql: asking("0.1, start = '2030-03-01'") });
+  await send(`jobs/${(await api("jobs/phones")).newest}/retire`);
   await page.goto(link).then(() => page.locator("main h1").waitFor());
   await page.goto(`${origin}/#/new`);
   await page.getByLabel("Name").fill("phones");
   await page.getByLabel("Log it as").selectOption("amend");
   await page.getByLabel("SQL").fill(asking(0.2));
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Create job" }).click();
+  await see(page, "is in the public ledger");
+  await page.getByRole("link", { name: "New job" }).click();
+  await page.getByLabel("Name").fill("phones");
+  await page.getByLabel("Log it as").selectOption("amend");
+  await page.getByLabel("SQL").fill(asking(0.25));
   await pressAround(page, "Create job", () => amend(0.3));
 
   await open(page, "phones");

@@ -20,6 +20,7 @@ browse("a candidate is in use, and health makes no claim for the relays", async 
 
 browse("a job that was amended before it began has a page", async (page) => {
   await visit(page, "Jobs");
+  await see(page.getByRole("row", { name: /^plain/ }).last(), "amended before it began");
   const jobs = await api("jobs");
   for (const [name, words] of [
     ["led-in", "This is job"],
@@ -39,6 +40,18 @@ browse("an alert opens its own number, length of release and model", async (page
   await page.getByRole("link", { name: "3", exact: true }).click();
   const chosen = await Promise.all(["Show", "Releases", "Model", "Beside"].map((name) => page.getByLabel(name, { exact: true }).inputValue()));
   assert.deepEqual(chosen, ["some", "24", "3", ""]);
+});
+
+browse("typing a region's code chooses that region, though the page is drawn again after each letter", async (page) => {
+  await visit(page, "Jobs");
+  await page.getByRole("link", { name: "regions", exact: true }).click();
+  const list = page.getByLabel("region", { exact: true });
+  await list.focus();
+  const before = await list.elementHandle();
+  await page.keyboard.press("M");
+  await page.waitForFunction(() => location.hash.includes("where.region=M") && !document.querySelector("[aria-busy=true]"));
+  // The browser keeps the letters in the list itself, for a second that a busy machine may not have.
+  assert.ok(await before.evaluate((element) => element === document.activeElement));
 });
 
 browse("a name that has had a rollout is not taken without a word", async (page) => {

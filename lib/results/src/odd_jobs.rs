@@ -74,7 +74,7 @@ fn read_all(job: &CheckedJob, schema: &Schema, dice: &mut ChaCha8Rng) {
     for kept in [None, Some(&[][..])] {
         _ = sum(&releases, &[], kept, Selection::default()).map(|it| Presented::of(job, it));
     }
-    if let Some(watcher) = Watcher::new(job, job.slots.end) {
+    if let Some(watcher) = Watcher::new(job, [], job.slots.end) {
         watcher.alerts(&Vec::from_iter(reports.iter().filter_map(|it| watcher.read(it))));
     }
     // As a stage, and as the rate of any.

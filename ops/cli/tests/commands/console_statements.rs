@@ -25,6 +25,8 @@ async fn the_pages_and_the_audit_say_how_models_amended_jobs_and_witnesses_stand
     api.create_sql_job(&Query { sql: sql(", releases = '6h, 1d'", rates), ..query("warned", "") })
         .await
         .unwrap();
+    let regions = sql("", "region, COUNT(*) AS n FROM check_ins GROUP BY 1");
+    api.create_sql_job(&Query { sql: regions, ..query("regions", "") }).await.unwrap();
     for (name, options) in [("led-in", ""), ("plain", ", start = '2030-01-01'")] {
         api.create_sql_job(&query(name, &format!("epsilon = 0.1{options}"))).await.unwrap();
         api.create_sql_job(&Query { amend: true, ..query(name, "epsilon = 0.2, threshold = 200") })

@@ -203,3 +203,20 @@ async fn a_job_whose_amendment_was_retired_is_not_said_to_be_created_again() {
     api.retire_job(amendment.summary.id).await.unwrap();
     assert_eq!([code(api.create_sql_job(&first).await), code(api.create_job(&logged).await)], ["retired"; 2]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stage_is_watched_however_its_question_is_spelt() {
+    let stage = with_models(2).await;
+    persist(async || stage.api.start_rollout(&rollout("trial", 2, 10)).await).await;
+    let mut job = stage.api.job("trial").await.unwrap().job;
+    let ledger = stage.site.deployment().ledger().unwrap();
+    let retire = async |name| {
+        let id = stage.api.job(name).await.unwrap().summary.id;
+        persist(async || ledger.change(&Change::RetireJobs([id].into())).await).await;
+    };
+    retire("trial").await;
+    job.question = job.question.replace("attach", "\\u0061ttach");
+    stage.api.create_job(&job).await.unwrap();
+    retire("trial.missed").await;
+    persist(async || live(&stage.api, "trial").await.first().cloned().map_or(Ok(()), Err)).await;
+}

@@ -52,6 +52,8 @@ impl Shared {
     }
 
     async fn watch_all(&self) -> Result<Vec<Watched>, Problem> {
+        // Until the configuration is confirmed, no job would seem to be retired.
+        self.basis()?;
         let (mut kept, reader) = (self.watched.lock().await, self.clone());
         let (jobs, now) = compute(move || {
             reader.read(|catalog| {

@@ -7,14 +7,14 @@ use query::{coverage, lead_in, respondents, rolls};
 use question::Notes;
 use transport::Problem;
 
-use super::{create::Neighbours, measuring::Measuring};
+use super::{create::Neighbours, may_have, measuring::Measuring};
 
 const MEASURING_NAME: &str = "respondents-lead-ins";
 
 /// The job whose lead-in this `job` is.
 pub(super) fn leads_into(job: &Job) -> Option<Hash> {
     // Most jobs are renewals, whose notes need not be parsed.
-    job.notes.contains(r#""leads_into""#).then(|| Some(Notes::of(job).leads_into?.job)).flatten()
+    may_have(&job.notes, "leads_into").then(|| Some(Notes::of(job).leads_into?.job)).flatten()
 }
 
 pub(super) fn is_lead_in(job: &Job) -> bool {

@@ -35,6 +35,24 @@ impl Neighbours {
         Err(Problem::bad_request("bad_job", detail))
     }
 
+    /// Refuses to hand a name to a team that could not end a pause of it. Pauses go by name.
+    pub(super) fn check_transfer(&self, job: &Job) -> Result<(), Problem> {
+        let (name, team) = (&job.name, Notes::of(job).team);
+        let pausing = self.jobs.iter().filter(|it| self.amended.lasts_until(it, job.slots.start));
+        let mut pausing = pausing.filter(|it| paused_by(it).contains(name));
+        let is_transfer = || self.team_of(name).is_some_and(|it| it != team);
+        match pausing.find(|it| self.team_of(&it.name).as_ref() != Some(&team)).filter(|_| is_transfer()) {
+            Some(other) => {
+                let detail = format!(
+                    "{} pauses {name}, and its new team could not end that; retire that job first, or transfer it",
+                    other.name
+                );
+                Err(Problem::new(StatusCode::CONFLICT, "cannot_amend", detail))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Refuses a `job` that pauses what cannot be paused.
     pub(super) fn check_pauses(&self, job: &Job) -> Result<(), Problem> {
         for name in paused_by(job) {

@@ -26,7 +26,7 @@ use super::{
     changes::{Premise, changed, is_changed},
     compute, compute_plan,
     create::{self, Neighbours, check_name, prepare},
-    read_document,
+    may_have, read_document,
     series::Series,
     teams::Caller,
 };
@@ -240,7 +240,7 @@ impl Logged {
 
 /// The stage that `job` is, if it is one. Few questions need be parsed for that.
 pub(super) fn stage_of(job: &Job) -> Option<Stage> {
-    job.question.contains("attach").then(|| Stage::of(job)).flatten()
+    may_have(&job.question, "attach").then(|| Stage::of(job)).flatten()
 }
 
 /// Whether `stage` was retired before it began. The offer for a day is planned when the day before begins.

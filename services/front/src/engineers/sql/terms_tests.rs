@@ -129,6 +129,38 @@ fn a_renewal_does_not_bring_back_a_list_of_readers_that_was_replaced() {
 }
 
 #[test]
+fn a_job_that_was_drafted_before_its_name_had_a_team_does_not_take_that_away() {
+    let mut all = deployment();
+    let drafted = query::compile("a", &sql("start = '2031-01-01'", PHONES), &schema(), all.earliest).unwrap();
+    let publisher = Caller { role: configuration::Role::Publisher, ..Caller::named("zoe") };
+    all.authorize(&drafted, &publisher).unwrap();
+    create(&mut all, "a", ", readers = ''").unwrap();
+    assert_eq!(all.authorize(&drafted, &publisher).unwrap_err().code, "changed");
+}
+
+#[test]
+fn a_job_is_not_given_to_a_team_that_could_not_end_its_pause() {
+    let mut all = deployment();
+    all.quotas.insert("safety".into(), 45);
+    create(&mut all, "uploads", "").unwrap();
+    create(&mut all, "incident", ", pauses = 'uploads'").unwrap();
+    let publisher = Caller { role: configuration::Role::Publisher, ..Caller::named("zoe") };
+    let amend = |all: &Neighbours, team: &str| {
+        let sql = sql(&format!("epsilon = 0.1, team = '{team}'"), PHONES);
+        let query =
+            Query { name: "uploads".into(), sql, fleet: Fleet::default(), after: Vec::new(), amend: true };
+        prospect(&query, &schema(), all, Some(&publisher))
+            .and_then(admitted)
+            .map(drop)
+            .map_err(|it| it.detail)
+    };
+    assert_eq!(amend(&all, "growth"), Ok(()));
+    assert!(amend(&all, "safety").unwrap_err().starts_with("incident pauses uploads"));
+    all.retire(&all.jobs.iter().filter(|it| it.name == "incident").map(|it| it.id()).collect());
+    assert_eq!(amend(&all, "safety"), Ok(()));
+}
+
+#[test]
 fn a_large_fleet_has_room_for_a_job_by_domain_and_its_roll() {
     let mut all = Neighbours::none(DAY.slots().start.time(), &schema(), 100);
     all.phones = 400_000_000;
