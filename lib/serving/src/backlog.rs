@@ -29,6 +29,10 @@ const COMMITS_PER_UPLOAD: u32 = 4;
 const PATIENCE: Duration = Duration::from_millis(600);
 /// A queue that comes back this soon after views were refused is the same overload, and gets no patience.
 const RELAPSE: Duration = Duration::from_secs(1);
+/// A queue that stands holds only what was answered in about this time, so that it serves phones that still wait.
+const STANDING_FOR: Duration = Duration::from_secs(1);
+/// But it has room for those that read their views before the first was refused.
+const MIN_STANDING_QUEUE: usize = 2 * MIN_QUEUE;
 /// The way to them may change.
 const QUICKEST_KEPT_FOR: Duration = Duration::from_secs(60);
 
@@ -50,6 +54,8 @@ struct Counts {
     /// When the present queue was first seen.
     queued_since: Option<Instant>,
     refused: Option<Instant>,
+    /// The uploads that had been answered by `last_answer`, each fading over [`STANDING_FOR`].
+    answered: f64,
 }
 
 /// Some uploads' place in the backlog, until it is dropped.
@@ -82,6 +88,14 @@ impl Backlog {
         refuses
     }
 
+    /// Whether even an upload should be refused now. Retries read no view, and nothing else keeps them from lengthening the queue.
+    pub fn is_full(&self, now: Instant) -> bool {
+        let counts = self.counts();
+        let is_long = counts.waiting > MIN_STANDING_QUEUE.max(counts.answered_lately(now) as usize);
+        drop(counts);
+        is_long && self.refuses(now)
+    }
+
     fn counts(&self) -> MutexGuard<'_, Counts> {
         self.0.lock().expect("no holder panics")
     }
@@ -93,6 +107,11 @@ impl Counts {
         let allowance = LATE_BY.max(COMMITS_PER_UPLOAD * self.commit_length(now));
         let is_late = |(sent, (quickest, _))| now > sent + quickest + allowance;
         self.waiting > MIN_QUEUE && self.answered_up_to.zip(self.quickest).is_none_or(is_late)
+    }
+
+    fn answered_lately(&self, now: Instant) -> f64 {
+        let passed = self.last_answer.map_or(Duration::ZERO, |last| now - last);
+        self.answered * (-passed.div_duration_f64(STANDING_FOR)).exp()
     }
 
     /// A slow commit is forgotten once the uploads that it could have held up are due.
@@ -113,6 +132,7 @@ impl Place<'_> {
         let standing =
             counts.quickest.filter(|(quickest, at)| *quickest < wait && now <= *at + QUICKEST_KEPT_FOR);
         let (quickest, _) = *counts.quickest.insert(standing.unwrap_or((wait, now)));
+        counts.answered = counts.answered_lately(now) + self.uploads as f64;
         let last_answer = counts.last_answer.replace(now).unwrap_or(now);
         let silence = wait.min(now.saturating_duration_since(last_answer));
         // Half will do to replace it, or one long commit would outlive the like ones that follow, and leave none.
@@ -171,6 +191,20 @@ mod tests {
     fn under_overload_only_the_excess_is_refused_and_the_wait_comes_back_down() {
         let (refused, longest) = offer(100, 50, |_| false);
         assert!((0.45..=0.5).contains(&refused) && longest < 3 * LATE_BY, "{refused}, {longest:?}");
+    }
+
+    #[test]
+    fn retries_at_twice_the_capacity_wait_about_a_second_and_keep_the_servers_busy() {
+        let (backlog, start) = (Backlog::default(), Instant::now());
+        let (mut queue, mut longest) = (VecDeque::new(), Duration::ZERO);
+        for now in (0..20_000).map(|ms| start + Duration::from_millis(ms)) {
+            queue.extend((0..16).filter(|_| !backlog.is_full(now)).map(|_| backlog.join(1, now)));
+            for place in queue.drain(..8) {
+                longest = longest.max(now - place.sent);
+                place.answered(now);
+            }
+        }
+        assert!(longest < Duration::from_millis(1200), "{longest:?}");
     }
 
     /// Offers 3 check-ins a millisecond for 20 s. After the first second each commit takes `sync_ms`, and holds at most

@@ -30,7 +30,7 @@ const PACE: Duration = Duration::from_millis(10);
 const FULL_UPLOADS: usize = 1024;
 /// Leaves room for the length before each upload.
 const FULL_BYTES: usize = MAX_BATCH_BYTES - 4 * FULL_UPLOADS;
-/// Uploads that may wait for one group. Beyond this, phones are told at once to come back later.
+/// Uploads that may wait for one group, unless their queue [stands](Backlog::is_full). Beyond this, phones are told to come back later.
 const MAX_WAITING: usize = 16_384;
 /// We may have shown phones a new offer a moment before the group read it. A later batch will do.
 const TRIES_WHILE_UNKNOWN: usize = 4;
@@ -158,10 +158,11 @@ impl Shared {
     /// Puts `uploads` in one batch, unless too many are waiting.
     fn add(self: &Arc<Self>, uploads: &[Bytes], waiter: Waiter) -> bool {
         let with_these = |count| Some(count + uploads.len()).filter(|count| *count <= MAX_WAITING);
-        if self.waiting.fetch_update(Relaxed, Relaxed, with_these).is_err() {
+        let now = Instant::now();
+        if self.backlog.is_full(now) || self.waiting.fetch_update(Relaxed, Relaxed, with_these).is_err() {
             return false;
         }
-        let (mut filling, now) = (self.filling(), Instant::now());
+        let mut filling = self.filling();
         let bytes: usize = uploads.iter().map(Bytes::len).sum();
         if filling.uploads.len() + uploads.len() > FULL_UPLOADS || filling.bytes + bytes > FULL_BYTES {
             self.send(&mut filling);

@@ -3,13 +3,17 @@
 //! A batch may be delivered any number of times. So rather than wait to learn that a node has failed, we send
 //! the batch to another as well and take the first answer. This is called hedging.
 //!
-//! Each node commits alone, so a batch that is late at one always goes to another too. They do not take turns, since a commit costs
+//! Each node commits alone, so a batch that is late at one may do better at another. They do not take turns, since a commit costs
 //! the same however little it holds. See `journal/receipts-from-nodes.md`.
+//!
+//! But a triple's nodes write to the same disks, and a busy node can look like a frozen one. So every copy of a batch that a live
+//! node has is paid for from a [`RetryBudget`].
 
 mod blockage;
 mod caution;
 mod newcomers;
 mod nodes;
+mod opinions;
 
 use std::{
     sync::{
@@ -27,6 +31,7 @@ use protocol::{
         BEGUN_HEADER, Batch, COMMITTED_HEADER, Outcome, REMINDER, REMINDER_PATH, ReminderAnswer, UPLOADS_PATH,
     },
 };
+use serving::RetryBudget;
 use tokio::{
     task::JoinSet,
     time::{sleep, sleep_until},
@@ -49,13 +54,12 @@ const LIVE_FOR: Duration = Duration::from_millis(500);
 const REACHABLE_FOR: Duration = Duration::from_secs(3);
 /// How often a call that is past its deadline looks whether its node is still live.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A node that answers nothing for this long while it has a batch, beyond the time that the last answer took, is passed over. One
-/// that is only busy keeps answering earlier batches, so overload does not double the work.
+/// A node that answers nothing for this long while it has a batch, beyond the time that the last answer took, is passed over.
 const NODE_SILENCE: Duration = Duration::from_millis(60);
 /// A node answers in about the order in which it was asked. A batch that was overtaken by one sent this much
 /// later is stuck on its connection, where one lost packet can cost a second.
 const OVERTAKEN_BY: Duration = Duration::from_millis(75);
-/// Between rounds in which every node refused.
+/// After the first round in which every node refused. It doubles with each.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
 /// How often a node that was passed over is sent a spare copy of a batch, to see if it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
@@ -80,6 +84,9 @@ pub struct Dispatcher {
     heard_of_quorum: Arc<Mutex<Option<Instant>>>,
     blockage: Arc<Blockage>,
     caution: Arc<Caution>,
+    copies: Arc<RetryBudget>,
+    /// When every node that can commit was last shown some uploads that none knew.
+    searched_in_vain: Arc<Mutex<Option<Instant>>>,
     newcomers: Arc<Newcomers>,
 }
 
@@ -135,6 +142,8 @@ impl Dispatcher {
             heard_of_quorum: Arc::default(),
             blockage: Arc::default(),
             caution: Arc::default(),
+            copies: Arc::default(),
+            searched_in_vain: Arc::default(),
             newcomers: Arc::default(),
         }
     }
@@ -192,16 +201,20 @@ impl Dispatcher {
         let _timer = self.latency.start();
         let body = Bytes::from(encode(&batch));
         drop(batch);
-        for node in self.due_a_probe(Instant::now()) {
+        let now = Instant::now();
+        self.copies.earn(body.len(), now);
+        for node in self.due_a_probe(now).filter(|_| self.copies.spend(body.len(), now)) {
             let (node, body) = (node.clone(), body.clone());
             tokio::spawn(async move { node.call_until(body, Instant::now() + PATIENCE).await });
         }
         let (deadline, newcomer) = (Instant::now() + PATIENCE, self.for_a_newcomer());
+        let mut pause = REFUSAL_PAUSE;
         while Instant::now() < deadline {
             if let Some(outcomes) = newcomer.as_ref().unwrap_or(self).round(&body, deadline).await {
                 return Some(outcomes);
             }
-            sleep(REFUSAL_PAUSE).await;
+            sleep_until(deadline.min(Instant::now() + pause).into()).await;
+            pause *= 2;
         }
         if self.hears_of_quorum() {
             self.blockage.suspect();
@@ -222,9 +235,17 @@ impl Dispatcher {
                     let margin = self.margin(now);
                     let hedge_after = self.hedge_after(calls.len(), margin).max(self.caution.least_wait(now));
                     calls.push(node.call_until(body.clone(), deadline).map(move |it| Some(node).zip(it)));
+                    let is_due_a_hedge = async {
+                        node.falls_silent(hedge_after, margin).await;
+                        while order.as_slice().first().is_some_and(|next| {
+                            Instant::now() < deadline && !self.may_hedge(node, next, body.len())
+                        }) {
+                            sleep(LOOK_EVERY).await;
+                        }
+                    };
                     tokio::select! {
                         answer = calls.next() => answer.flatten(),
-                        () = node.falls_silent(hedge_after, margin) => {
+                        () = is_due_a_hedge => {
                             doubted.get_or_insert((node, now, hedge_after));
                             None
                         }
@@ -239,6 +260,11 @@ impl Dispatcher {
             self.caution.note_hedge_in_vain(asked, given, Instant::now());
         }
         Some(self.with_second_opinion(answerer, body, outcomes).await)
+    }
+
+    /// To leave a node that has failed for one that has not costs nothing.
+    fn may_hedge(&self, from: &Node, to: &Node, bytes: usize) -> bool {
+        !from.is_live() && to.is_live() || self.copies.spend(bytes, Instant::now())
     }
 
     /// How long an answer takes when nothing is in its way.

@@ -14,7 +14,11 @@ use protocol::{
 };
 use rand::seq::SliceRandom;
 use serving::Backlog;
-use tokio::{runtime::Handle, sync::oneshot, time::sleep};
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, oneshot},
+    time::sleep,
+};
 use transport::Latency;
 
 use crate::{fronts::Fronts, route::Route};
@@ -28,6 +32,8 @@ const WORTHWHILE_UPLOADS: u32 = 100;
 const LONGEST_LINGER: Duration = Duration::from_millis(45);
 /// Room for the length before each upload, and for the count before them all.
 const FRAMING_BYTES: usize = 8;
+/// Of all the bundles that await an answer. A bundle outlives its callers, so the bound on their memory does not cover it.
+const MAX_BYTES_ON_THE_WAY: usize = 64 << 20;
 
 /// What became of an upload. `None` only if no front has passed it on.
 pub(crate) type Delivery = oneshot::Receiver<Option<Outcome>>;
@@ -37,6 +43,7 @@ pub(crate) struct Bundles {
     pub latency: Latency,
     fronts: Arc<Fronts>,
     backlog: Arc<Backlog>,
+    room: Arc<Semaphore>,
     /// Where bundles are timed and sent, whichever thread filled them.
     home: Handle,
     /// There are only as many as the log names groups.
@@ -61,6 +68,7 @@ impl Bundles {
             latency: Latency::default(),
             fronts,
             backlog: Arc::default(),
+            room: Semaphore::new(MAX_BYTES_ON_THE_WAY).into(),
             home: Handle::current(),
             lanes: Mutex::default(),
         })
@@ -112,12 +120,14 @@ impl Bundles {
     }
 
     fn depart(&self, lane: &mut Lane) {
-        let room = Vec::with_capacity(lane.waiting.len());
+        let next = Vec::with_capacity(lane.waiting.len());
         let (mut waiting, route) = (
-            std::mem::replace(&mut lane.waiting, room),
+            std::mem::replace(&mut lane.waiting, next),
             lane.routes[lane.departed as usize % lane.routes.len()].clone(),
         );
+        let room = self.room.clone().try_acquire_many_owned(lane.bytes as u32);
         (lane.bytes, lane.departed) = (0, lane.departed + 1);
+        let Ok(room) = room else { return waiting.into_iter().for_each(|(_, phone)| _ = phone.send(None)) };
         let (backlog, on_the_way) = (self.backlog.clone(), lane.on_the_way.clone());
         let timer = self.latency.start();
         self.home.spawn(async move {
@@ -125,7 +135,7 @@ impl Bundles {
             let (uploads, phones): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
             let place = backlog.join(uploads.len(), Instant::now());
             let outcomes = route.send(uploads).await;
-            drop((on_the_way, timer));
+            drop((on_the_way, timer, room));
             if outcomes.iter().flatten().any(|outcome| matches!(outcome, Outcome::Receipt(_))) {
                 serving::expect_burst(place.answered(Instant::now()));
             }

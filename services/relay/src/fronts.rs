@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use http::{StatusCode, uri::PathAndQuery};
 use protocol::{GroupId, service::RELAY_CHECKPOINT_PATH};
-use serving::Budget;
+use serving::{Budget, RetryBudget};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
@@ -68,6 +68,8 @@ pub(crate) struct Fronts {
     /// Told of each new link, and of each request that has left one.
     room: Notify,
     budget: Budget,
+    /// For the bundles that a front may have had already.
+    pub copies: RetryBudget,
     /// When a front last said that every group is backed up.
     backed_up: Mutex<Option<Instant>>,
 }
@@ -102,6 +104,7 @@ impl Fronts {
             turn: 0.into(),
             room: Notify::new(),
             budget: Budget::new(MAX_HELD_BYTES),
+            copies: RetryBudget::default(),
             backed_up: Mutex::default(),
         });
         for index in 0..fronts.fronts.len() {
@@ -239,6 +242,7 @@ impl Fronts {
                 Ok(answer) if lacks_key(&answer) && attempt + 1 < self.count() => {}
                 Ok(answer) if !says(&answer, "stopping") => return Ok(answer),
                 Err(Failure::Lost) => break,
+                Err(Failure::Crowded) => return Err(overloaded()),
                 _ => {}
             }
         }

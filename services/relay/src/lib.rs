@@ -10,6 +10,7 @@ mod config;
 mod fronts;
 mod link;
 mod mirror;
+mod outbox;
 mod phones;
 mod reads;
 mod route;
@@ -21,3 +22,6 @@ pub use config::Config;
 pub use server::run;
 
 type Response = http::Response<bytes::Bytes>;
+
+#[cfg(test)]
+mod tests;

@@ -21,13 +21,16 @@ use serving::{Budget, Cork};
 use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 
-use crate::Response;
+use crate::{Response, outbox::Outbox};
 
 /// As many as a front allows.
 const MAX_STREAMS: usize = 256;
 /// A link with this many requests in progress calls for another.
 const BUSY_STREAMS: usize = MAX_STREAMS * 3 / 4;
 const WINDOW_BYTES: u32 = 4 << 20;
+/// The kernel would otherwise queue megabytes, out of the [`Outbox`]'s reach and ahead of pings and checkpoints.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// A front that takes longer over a ping, and sends no answer meanwhile, is frozen or cut off.
@@ -46,6 +49,8 @@ pub(crate) struct Errand {
 pub(crate) enum Failure {
     /// The front has certainly not acted on it.
     NotTaken,
+    /// The same, since the line had no time for it. A second try there would fare no better.
+    Crowded,
     /// It may have.
     Lost,
 }
@@ -56,6 +61,7 @@ pub(crate) struct Link {
     sender: SendRequest<Bytes>,
     authority: Authority,
     streams: AtomicUsize,
+    outbox: Outbox,
     has_ended: AtomicBool,
     /// The bytes of all the answers that it has brought.
     received: AtomicUsize,
@@ -76,6 +82,8 @@ impl Link {
         let authority: Authority = address.parse()?;
         let name = ServerName::try_from(authority.host().trim_matches(['[', ']']).to_owned())?;
         let socket = transport::dial(address).await?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         let mut http2 = h2::client::Builder::new();
         http2.initial_window_size(WINDOW_BYTES).initial_connection_window_size(WINDOW_BYTES);
         http2.enable_push(false).max_header_list_size(MAX_HEADER_BYTES).initial_max_send_streams(MAX_STREAMS);
@@ -87,6 +95,7 @@ impl Link {
             sender,
             authority,
             streams: 0.into(),
+            outbox: Outbox::default(),
             has_ended: false.into(),
             received: 0.into(),
         });
@@ -153,15 +162,17 @@ impl Stream {
         let uri = Uri::builder().scheme(Scheme::HTTPS).authority(link.authority.clone());
         let mut request = Request::new(());
         *request.uri_mut() = uri.path_and_query(errand.path.clone()).build().or(Err(Failure::NotTaken))?;
-        if let Some((media_type, _)) = errand.body {
+        let mut body = None;
+        if let Some((media_type, bytes)) = &errand.body {
+            body = Some(link.outbox.turn_for(bytes).await.ok_or(Failure::Crowded)?);
             *request.method_mut() = Method::POST;
             request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
         }
         let sent = link.sender.clone().send_request(request, errand.body.is_none());
         let (answer, mut stream) = sent.map_err(|error| link.fail(&error, Failure::NotTaken))?;
-        if let Some((_, body)) = &errand.body {
+        if let Some(body) = body {
             // If this fails, the answer says why.
-            _ = stream.send_data(body.clone(), true);
+            _ = stream.send_data(body, true);
         }
         let (head, body) = answer.await.map_err(|error| link.fail(&error, Failure::Lost))?.into_parts();
         let mut response =

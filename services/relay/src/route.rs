@@ -3,12 +3,14 @@
 //! A group has a route for each front of the relay's region, and they take turns.
 //! Uploads are idempotent, so a bundle that one front fails or is silent about is hedged: it goes to a second
 //! front too. If that one does better, it takes over, until a probe shows that the home front works again.
+//! All such copies are paid for from one [budget](serving::RetryBudget).
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use http::{StatusCode, uri::PathAndQuery};
 use protocol::{
@@ -79,7 +81,9 @@ impl Route {
     /// One outcome for each upload, or `None` if no front has passed them on.
     pub async fn send(self: &Arc<Self>, uploads: Batch) -> Option<Vec<Outcome>> {
         let place = self.window.enter(uploads.len(), Instant::now())?;
-        let (count, body) = (uploads.len(), Some(("application/octet-stream", encode(&uploads).into())));
+        let (count, body) = (uploads.len(), Bytes::from(encode(&uploads)));
+        let (bytes, body) = (body.len(), Some(("application/octet-stream", body)));
+        self.fronts.copies.earn(bytes, Instant::now().into());
         let errand = Errand { path: PathAndQuery::from_static(BUNDLE_PATH), body };
         drop(uploads);
         let current = self.state().current;
@@ -99,14 +103,16 @@ impl Route {
         if !reply.is_some_and(|reply| reply.is_settled() || matches!(reply, Reply::Overloaded))
             && let Some(second) = self.fronts.stream(self.hedge_for(first_front)).await
             // The same front is worth a second try only if the first never reached its handler, or lost its link.
-            && (second.front() != first_front || matches!(reply, Some(Reply::Failed(_))))
+            && (second.front() != first_front
+                || matches!(reply, Some(Reply::Failed(Failure::NotTaken | Failure::Lost))))
+            && (reply.is_some_and(Reply::is_untouched) || self.may_copy(&errand))
         {
             calls.push(self.call(second, &errand, count));
         }
 
         let (mut outcomes, mut replies) = (vec![Outcome::Retry; count], stream::iter(early).chain(calls));
         while let Some((front, reply)) = replies.next().await {
-            may_have_counted |= !matches!(reply, Reply::Overloaded | Reply::Failed(Failure::NotTaken));
+            may_have_counted |= !reply.is_untouched();
             if let Reply::Outcomes(answered) = &reply {
                 let open = outcomes.iter_mut().zip(answered).filter(|(outcome, _)| !is_final(outcome));
                 open.for_each(|(outcome, answered)| *outcome = *answered);
@@ -152,6 +158,11 @@ impl Route {
         }
     }
 
+    fn may_copy(&self, errand: &Errand) -> bool {
+        let bytes = errand.body.as_ref().map_or(0, |(_, body)| body.len());
+        self.fronts.copies.spend(bytes, Instant::now().into())
+    }
+
     fn hedge_for(&self, front: usize) -> usize {
         let mut state = self.state();
         state.hedged += 1;
@@ -164,6 +175,9 @@ impl Route {
         let is_due = state.probed.elapsed() >= PROBE_EVERY;
         let Some(stream) = is_due.then(|| self.fronts.stream_to(self.home)).flatten() else { return false };
         state.probed = Instant::now();
+        if !self.may_copy(errand) {
+            return false;
+        }
         let (route, errand) = (self.clone(), errand.clone());
         tokio::spawn(async move {
             if route.call(stream, &errand, count).await.1.is_settled() {
@@ -185,6 +199,11 @@ impl State {
 }
 
 impl Reply {
+    /// Whether the front has certainly passed nothing on.
+    fn is_untouched(&self) -> bool {
+        matches!(self, Self::Overloaded | Self::Failed(Failure::NotTaken | Failure::Crowded))
+    }
+
     /// Whether most uploads have their final answer. A few prove nothing: anyone can send one whose key is erased.
     fn is_settled(&self) -> bool {
         matches!(self, Self::Outcomes(all) if 2 * all.iter().filter(|it| is_final(it)).count() > all.len())

@@ -76,6 +76,17 @@ async fn a_group_is_backed_up_only_once_a_crowd_has_waited_for_it_a_while() {
 }
 
 #[tokio::test]
+async fn a_queue_that_stands_takes_no_more_long_before_every_place_is_taken() {
+    let fakes = Fake::group([Mood::Frozen]).await;
+    let batcher = Batcher::start(dispatcher(&fakes));
+    eventually(async || {
+        let room = (MAX_WAITING / 2).saturating_sub(batcher.0.waiting.load(Relaxed));
+        (0..=room).any(|number| batcher.submit(upload(number)).is_none()).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn an_upload_that_was_sent_once_is_never_said_to_be_turned_away() {
     let fakes = Fake::group([Mood::Behind]).await;
     let batcher = Batcher::start(dispatcher(&fakes));

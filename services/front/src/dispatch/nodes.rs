@@ -1,17 +1,11 @@
 //! Which node gets a batch, and when another gets it too.
 
 use std::{
-    cmp::Reverse,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
-use protocol::{
-    encode,
-    service::{Outcome, decode_batch},
-};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use transport::DISTANT_FROM;
 
 use super::{
@@ -56,7 +50,7 @@ impl Dispatcher {
         farthest.filter(|it| *it >= DISTANT_FROM).map_or(Duration::ZERO, |it| (2 * it).min(PATIENCE / 4))
     }
 
-    /// How long a node may have a batch that so many `others` have already. It grows when all are slow, or else copies would swamp them.
+    /// How long a node may have a batch that so many `others` have already. It grows when all are slow, which spares the budget.
     pub(super) fn hedge_after(&self, others: usize, margin: Duration) -> Duration {
         let answers = || self.nodes.iter().filter_map(|node| node.timings().last());
         let latest = answers().map(|(came, _)| came).max();
@@ -84,40 +78,6 @@ impl Dispatcher {
         });
         nodes.into_iter().map(|(_, node)| node).collect()
     }
-
-    /// One node may lack a key or an offer that the others have. So what `first` did not know is shown to the one that has read furthest.
-    pub(super) async fn with_second_opinion(
-        &self,
-        first: &Node,
-        body: &Bytes,
-        mut outcomes: Vec<Outcome>,
-    ) -> Vec<Outcome> {
-        if !outcomes.contains(&Outcome::Unknown) {
-            return outcomes;
-        }
-        let uploads = decode_batch(body).expect("we encoded it").into_iter().zip(&outcomes);
-        let unknown =
-            Vec::from_iter(uploads.filter_map(|(upload, it)| (*it == Outcome::Unknown).then_some(upload)));
-        let now = Instant::now();
-        let others = self.in_order(now).into_iter().filter(|node| node.address != first.address);
-        let second = others.min_by_key(|node| (!node.says_it_can_commit(), Reverse(node.time.load(Relaxed))));
-        // There is no hurry if nobody's answer is held up.
-        let patience = if unknown.len() == outcomes.len() {
-            PATIENCE
-        } else {
-            self.usual(now) + NODE_SILENCE + self.margin(now)
-        };
-        if let Some(second) = second
-            && let Ok(Some(answers)) = timeout(patience, second.call(encode(&unknown).into())).await
-        {
-            if answers.iter().any(|answer| *answer != Outcome::Unknown) {
-                first.set(Health::PassedOver { probed: now });
-            }
-            let unknown = outcomes.iter_mut().filter(|outcome| **outcome == Outcome::Unknown);
-            unknown.zip(answers).for_each(|(outcome, answer)| *outcome = answer);
-        }
-        outcomes
-    }
 }
 
 impl Node {
@@ -125,7 +85,7 @@ impl Node {
         matches!(self.health(), Health::PassedOver { .. })
     }
 
-    fn says_it_can_commit(&self) -> bool {
+    pub(super) fn says_it_can_commit(&self) -> bool {
         self.had_quorum.lock().expect("no holder panics").is_some()
     }
 
@@ -146,6 +106,9 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use protocol::{encode, service::Outcome};
     use transport::Client;
 
     use super::*;

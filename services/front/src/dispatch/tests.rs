@@ -159,6 +159,55 @@ async fn hedges_that_lose_the_race_soon_cease() {
     .await;
 }
 
+/// As when their disks are what is slow: each says that it can commit, and a copy only lengthens the queue.
+#[tokio::test]
+async fn few_batches_are_copied_while_every_node_is_late() {
+    const BATCHES: usize = 100;
+    let fakes = Fake::group([Mood::Losing; 3]).await;
+    let dispatcher = dispatcher(&fakes);
+    dispatcher.nodes.iter().for_each(|node| *node.had_quorum.lock().unwrap() = Some(Instant::now()));
+    let batch = vec![upload(0), vec![0; 64 << 10].into()];
+    futures_util::future::join_all((0..BATCHES).map(|_| dispatcher.send(batch.clone()))).await;
+    let sent: usize = fakes.iter().map(Fake::batches).sum();
+    assert!(sent <= BATCHES + BATCHES / 3, "{BATCHES} batches were sent {sent} times");
+}
+
+#[tokio::test]
+async fn a_batch_that_all_refuse_is_offered_ever_less_often() {
+    let fakes = Fake::group([Mood::Refusing]).await;
+    assert_eq!(dispatcher(&fakes).send(vec![upload(1)]).await, None);
+    assert!(fakes[0].batches() <= 7, "it was offered {} times", fakes[0].batches());
+}
+
+#[tokio::test]
+async fn a_batch_goes_past_any_number_of_nodes_that_lack_its_key() {
+    let fakes = Fake::group([Mood::Behind, Mood::Behind, Mood::Behind, Mood::Well]).await;
+    eventually(async || {
+        let dispatcher = dispatcher(&fakes);
+        dispatcher.nodes.iter().for_each(|node| *node.had_quorum.lock().unwrap() = Some(Instant::now()));
+        let (first, body) = (&dispatcher.nodes[0], encode(&vec![upload(1)]).into());
+        let outcomes = dispatcher.with_second_opinion(first, &body, vec![Outcome::Unknown]).await;
+        let comes_first = dispatcher.in_order(Instant::now())[0].address == fakes[3].address;
+        (outcomes == [receipt(&upload(1))] && comes_first).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn uploads_that_no_node_knows_are_seldom_shown_to_all() {
+    eventually(async || {
+        let fakes = Fake::group([Mood::Behind; 4]).await;
+        let dispatcher = dispatcher(&fakes);
+        dispatcher.nodes.iter().for_each(|node| *node.had_quorum.lock().unwrap() = Some(Instant::now()));
+        let (first, body) = (&dispatcher.nodes[0], encode(&vec![upload(1)]).into());
+        for _ in 0..5 {
+            dispatcher.with_second_opinion(first, &body, vec![Outcome::Unknown]).await;
+        }
+        (fakes.iter().map(Fake::batches).sum::<usize>() == 3 + 4).then_some(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_hedge_that_wins_leaves_the_next_as_quick() {
     let fakes = Fake::group([Mood::Frozen, Mood::Well]).await;
