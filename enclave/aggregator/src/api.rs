@@ -11,7 +11,7 @@ use bytes::Bytes;
 use protocol::{
     Day, Endorsement, GroupId, Hash, Header, LogUpdate, PublicKey, Receipt, ReleaseEntry, Slot, Slots,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The only [`Setup::group`] that an enclave takes. It serves every shard.
 pub const NODES: GroupId = GroupId(u32::MAX);
@@ -140,6 +140,8 @@ pub enum Request {
     EraseReleasedCounts,
     /// Answered with the highest version of a root that it can load.
     DescribeRoots,
+    /// Seals a section again, with only the uploads that are marked `true`. Answered with its bytes.
+    ThinSection(Header, Bytes, Vec<bool>),
 }
 
 /// What the enclave says while it works on a request.
@@ -250,6 +252,16 @@ pub struct Sections {
     pub sections: Vec<OpenedSection>,
     /// How many this process has found too late. Those that share a token count as one.
     pub late_uploads: u64,
+    /// For each section, those of its uploads. An earlier build's answer ends before this, and an earlier host does not read it.
+    #[serde(deserialize_with = "unless_absent")]
+    pub tags: Vec<Vec<Tag>>,
+}
+
+/// A keyed hash of what an upload spends: its token's nullifier, or else its id. Uploads to one key share it if they share that.
+pub type Tag = [u8; 8];
+
+fn unless_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<Vec<Tag>>, D::Error> {
+    Ok(Vec::deserialize(rest).unwrap_or_default())
 }
 
 /// Some uploads that share a header.

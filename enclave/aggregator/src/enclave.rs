@@ -122,6 +122,9 @@ impl Enclave {
             Request::OpenSections { keys, first_slot, uploads } => {
                 encode(&self.open_sections(&keys, first_slot, &uploads)?)
             }
+            Request::ThinSection(header, sealed, kept) => {
+                encode(&self.thin_section(&header, &sealed, &kept)?)
+            }
             Request::CountSections(id, sections) => encode(&self.count_sections(id, sections)?),
             Request::Checkpoint { state, secret, close } => {
                 encode(&self.checkpoint(state, secret, close, host)?)

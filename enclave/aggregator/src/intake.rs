@@ -1,7 +1,7 @@
 //! Uploads become sealed sections, and sections become counts.
 //!
 //! Opening uploads and checking their tokens changes no state, so it can use every core. Retries and reused tokens are found
-//! only when the sections are counted.
+//! when the sections are counted. Tags only let the host keep them from filling its disks.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,11 +16,12 @@ use protocol::{
     CheckedOffer, CheckedToken, Header, Opener, PublicKey, ReceiptKey, Slot, Upload, Verdict,
     service::Outcome,
 };
+use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use crate::{
     Enclave,
-    api::{OpenedSection, Receipts, Refusal, SealingKeyId, Sections, StateId, Uses},
+    api::{OpenedSection, Receipts, Refusal, SealingKeyId, Sections, StateId, Tag, Uses},
     keyring::UploadKey,
     seal::{Purpose, Secret},
     state::Records,
@@ -39,8 +40,9 @@ impl Enclave {
         batch: &[Bytes],
     ) -> Result<Sections, Refusal> {
         let (outcomes, blocks) = self.open_blocks(keys, first_slot, batch)?;
-        let mut sections = Vec::new();
+        let (mut sections, mut tags) = (Vec::new(), Vec::new());
         for (offer, records, senders) in blocks {
+            tags.push(tags_of(&records, &offer));
             let header = records.header;
             let sealed = if header.slot < first_slot {
                 let mut late = self.late.lock().expect("no holder panics");
@@ -60,7 +62,28 @@ impl Enclave {
                 sealed,
             });
         }
-        Ok(Sections { outcomes, sections, late_uploads: self.late.lock().expect("no holder panics").total })
+        let late_uploads = self.late.lock().expect("no holder panics").total;
+        Ok(Sections { outcomes, sections, late_uploads, tags })
+    }
+
+    /// The host could have had those uploads opened by themselves, so this lets it do nothing new.
+    pub(crate) fn thin_section(
+        &self,
+        header: &Header,
+        sealed: &[u8],
+        kept: &[bool],
+    ) -> Result<Bytes, Refusal> {
+        let records = self.unseal_section(header, sealed)?;
+        let stride = self.log.catalog().offer(&header.offer).map(|offer| Records::stride(offer));
+        let stride = stride.filter(|it| it * kept.len() == records.bytes.len() && kept.contains(&true));
+        let stride = stride.ok_or(Refusal::because("mark each of the section's uploads, and keep one"))?;
+        let (all, mut bytes) = (Zeroizing::new(Vec::from(records.bytes)), Zeroizing::new(Vec::new()));
+        bytes.reserve(all.len());
+        for (upload, _) in zip(all.chunks_exact(stride), kept).filter(|(_, is_kept)| **is_kept) {
+            bytes.extend_from_slice(upload);
+        }
+        let records = Records { bytes: Bytes::from_owner(bytes), ..records };
+        Ok(self.secret_of_section(header)?.seal_value(Purpose::Section, &records))
     }
 
     pub(crate) fn count_sections(
@@ -70,13 +93,18 @@ impl Enclave {
     ) -> Result<Uses, Refusal> {
         let mut uses = Uses::default();
         for (header, sealed) in sections {
-            let records: Records = self.secret_of_section(&header)?.open_value(Purpose::Section, &sealed)?;
-            if records.header != header {
-                return Err(Refusal::Unsealing("a section under another header than its own".into()));
-            }
+            let records = self.unseal_section(&header, &sealed)?;
             self.change(state, |state| state.count_section(records, &mut uses))??;
         }
         Ok(uses)
+    }
+
+    fn unseal_section(&self, header: &Header, sealed: &[u8]) -> Result<Records, Refusal> {
+        let records: Records = self.secret_of_section(header)?.open_value(Purpose::Section, sealed)?;
+        if records.header != *header {
+            return Err(Refusal::Unsealing("a section under another header than its own".into()));
+        }
+        Ok(records)
     }
 
     /// The header's own day names the secret. So a retired chip, which knows older ones, cannot speak for a later day.
@@ -169,6 +197,13 @@ impl Enclave {
         };
         (records, senders)
     }
+}
+
+/// The key is secret, because phones can grind the ids of uploads and choose the nonces of tokens.
+fn tags_of(records: &Records, offer: &CheckedOffer) -> Vec<Tag> {
+    let key = records.storage_secret.derive(&"tags");
+    let hash = |name| Sha256::new().chain_update(key.bytes()).chain_update(name).finalize();
+    records.names(offer).map(|name| *hash(name).first_chunk().expect("a hash is longer")).collect()
 }
 
 /// Whether `offer` is for the slot and the key in `header`.

@@ -1,5 +1,7 @@
 //! A front's batch of uploads, from ciphertext to receipts.
 
+mod saving;
+mod stored;
 mod verdicts;
 
 use std::{
@@ -23,27 +25,38 @@ use axum::{
 use enclave_host::{Inquiries, Rounds, is_refusal, read_batch};
 use futures_util::future::join_all;
 use protocol::{
-    Receipt, encode,
+    Slot, encode,
     service::{Batch, COMMITTED_HEADER, Outcome, REMINDER_PATH, ReminderAnswer, UPLOADS_PATH},
 };
-use segment::{AppendError, BatchError, Digest, Fate, Section};
+use segment::{AppendError, Digest};
 use tokio::{
     sync::{RwLock, Semaphore},
     time::{Instant, timeout},
 };
 use transport::{Latency, Metrics, Problem, read_body};
 
-use self::verdicts::{Lookups, verdicts};
+use self::{
+    saving::save,
+    stored::Stored,
+    verdicts::{Lookups, verdicts},
+};
 use crate::Node;
 
 /// No front waits longer.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(6);
+/// A round that has waited so long for a core is not opened. Its front has turned to other nodes.
+const CORE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Anyone can send probes, and a commit takes room on the disks. So one answers the probes of this long, which is less than any
+/// prober's pause.
+const COMMIT_VOUCHES_FOR: Duration = Duration::from_millis(200);
 const MAX_REMINDER_BYTES: usize = 256;
 const STOP_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Intake {
     rounds: Rounds<Problem>,
     cores: Semaphore,
+    stored: Stored,
+    last_commit: Mutex<Option<Instant>>,
     lookups: Arc<Lookups>,
     inquiries: Inquiries,
     /// Each request holds a share of it, and a node that stops takes it whole.
@@ -65,6 +78,8 @@ impl Intake {
         Self {
             rounds: Rounds::start(take, unavailable(AppendError::Busy)),
             cores: Semaphore::new(available_parallelism().map_or(1, usize::from)),
+            stored: Stored::default(),
+            last_commit: Mutex::default(),
             lookups: Arc::default(),
             inquiries: Inquiries::default(),
             serving: RwLock::default(),
@@ -90,6 +105,11 @@ impl Intake {
         self.saved_batches.fetch_add(1, Relaxed);
         self.saved_uploads.fetch_add(uploads as u64, Relaxed);
         self.add_to_lately(uploads);
+        *self.last_commit.lock().expect("no holder panics") = Some(Instant::now());
+    }
+
+    fn has_just_committed(&self) -> bool {
+        self.last_commit.lock().expect("no holder panics").is_some_and(|at| at.elapsed() < COMMIT_VOUCHES_FOR)
     }
 
     fn add_to_lately(&self, uploads: usize) -> f64 {
@@ -102,7 +122,7 @@ impl Intake {
         for (name, help, count) in [
             (
                 "saved_uploads_total",
-                "Uploads that this process has saved, copies included.",
+                "Uploads that this process has stored. Another may have stored copies.",
                 &self.saved_uploads,
             ),
             ("saved_batches_total", "Batches that this process has committed.", &self.saved_batches),
@@ -144,14 +164,22 @@ async fn inquiry(State(node): State<Arc<Node>>, uri: Uri) -> Result<Vec<u8>, Pro
 
 async fn reminder(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
     read_body(body, MAX_REMINDER_BYTES, SAVE_TIMEOUT).await?;
-    let time = node.log.borrow().catalog.position().time();
-    Ok(encode(&ReminderAnswer { has_quorum: node.writing.can_commit(), time }))
+    let (time, offered) = {
+        let catalog = &node.log.borrow().catalog;
+        let time = catalog.position().time();
+        let keys = catalog.current_offer(Slot::at(time)).into_iter().flat_map(|offer| offer.keys());
+        (time, Vec::from_iter(keys.map(|key| key.public)))
+    };
+    let has_quorum = node.writing.can_commit() && !node.keys.opens_none_of(&offered);
+    Ok(encode(&ReminderAnswer { has_quorum, time }))
 }
 
 /// One outcome for each upload, and whether anything was committed. After an error they may still be counted, and sending them
 /// again does no harm.
 async fn take(node: &Arc<Node>, uploads: Batch) -> Result<(Vec<Outcome>, bool), Problem> {
-    let core = node.intake.cores.acquire().await.expect("the semaphore is never closed");
+    let core = timeout(CORE_TIMEOUT, node.intake.cores.acquire()).await;
+    let core =
+        core.ok().filter(|_| !node.writing.is_stuck()).ok_or_else(|| unavailable(AppendError::Busy))?;
     let first_slot = node.writing.first_slot().ok_or_else(|| unavailable(AppendError::NotReady))?;
     let opened = node.keys.open(first_slot, uploads.clone()).await.map_err(|why| {
         if !is_refusal(&why, &Refusal::NotFresh) {
@@ -171,46 +199,17 @@ async fn take(node: &Arc<Node>, uploads: Batch) -> Result<(Vec<Outcome>, bool), 
     };
     let probes = Vec::from_iter((0..uploads.len()).filter(is_probe).map(|place| (place, probe::ANSWER)));
     let can_count = |it: &OpenedSection| it.sealed.is_some() && !node.log.borrow().has_lost(&it.header);
-    let (timely, late): (Vec<_>, Vec<_>) = opened.sections.into_iter().partition(can_count);
-    let commits = !timely.is_empty() || !probes.is_empty();
-    let saving = async { if commits { save(node, &uploads, timely).await } else { Ok(Vec::new()) } };
-    let judging = join_all(late.iter().map(|section| verdicts(node, &uploads, section)));
-    let (saved, verdicts) = tokio::join!(timeout(SAVE_TIMEOUT, saving), judging);
-    let saved = saved.unwrap_or(Err(AppendError::Busy)).map_err(unavailable)?;
+    let sections = opened.sections.into_iter().zip(opened.tags);
+    let (timely, late): (Vec<_>, Vec<_>) = sections.partition(|(section, _)| can_count(section));
+    let must_commit = !probes.is_empty() && !node.intake.has_just_committed();
+    let saving = timeout(SAVE_TIMEOUT, save(node, &uploads, timely, must_commit));
+    let judging = join_all(late.iter().map(|(section, _)| verdicts(node, &uploads, section)));
+    let (saved, verdicts) = tokio::join!(saving, judging);
+    let (saved, has_committed) = saved.map_err(|_| unavailable(AppendError::Busy))??;
     for (place, receipt) in saved.into_iter().chain(probes).chain(verdicts.into_iter().flatten()) {
         outcomes[place] = Outcome::Receipt(receipt);
     }
-    Ok((outcomes, commits))
-}
-
-/// Commits one batch, and gives the receipts of its uploads. Those whose slot has meanwhile been left behind get none.
-async fn save(
-    node: &Node,
-    uploads: &Batch,
-    mut sections: Vec<OpenedSection>,
-) -> Result<Vec<(usize, Receipt)>, AppendError> {
-    let to_store = |section: &OpenedSection| {
-        Some(Section {
-            header: section.header,
-            sealed: section.sealed.clone()?,
-            digests: digests(uploads, section),
-        })
-    };
-    let _timer = node.intake.commits.start();
-    loop {
-        let first_slot = node.writing.first_slot().ok_or(AppendError::NotReady)?;
-        sections.retain(|section| section.header.slot >= first_slot);
-        // Commit point. Two stores have synced the batch, and then three keepers its end.
-        match node.writing.append(sections.iter().filter_map(to_store).collect()).await {
-            Ok(Fate::Saved) => break,
-            Ok(Fate::Unknown) | Err(AppendError::Batch(BatchError::Late)) => {}
-            Err(why) => return Err(why),
-        }
-    }
-    let saved = sections.iter().flat_map(|section| &section.uploads);
-    let receipts = Vec::from_iter(saved.map(|(place, receipts)| (*place, receipts.saved)));
-    node.intake.count_batch(receipts.len());
-    Ok(receipts)
+    Ok((outcomes, has_committed))
 }
 
 fn digests(uploads: &Batch, section: &OpenedSection) -> Vec<Digest> {

@@ -49,6 +49,7 @@ pub(crate) struct Writing {
 struct Standing {
     first_slot: Option<Slot>,
     can_commit: bool,
+    is_stuck: bool,
     is_resting: bool,
     is_closed: bool,
     awaits_publishing: bool,
@@ -73,6 +74,11 @@ impl Writing {
     /// Whether a batch would be saved now, as far as is known.
     pub fn can_commit(&self) -> bool {
         self.standing.borrow().can_commit
+    }
+
+    /// Whether a batch has waited so long that one behind it would be saved only after its front had given up.
+    pub fn is_stuck(&self) -> bool {
+        self.standing.borrow().is_stuck
     }
 
     /// Whether it rests for good, since its triple is being removed.
@@ -223,11 +229,12 @@ async fn write(node: &Node, appends: &mut Appends, last_mark: &mut Option<Record
         while let Some(call) = writer.next_call() {
             calls.push(calls::make(node, troubles.pause_before(&call), call));
         }
-        let can_commit =
-            writer.has_quorums() && waiting.values().all(|(_, since, _)| since.elapsed() < STUCK_AFTER);
+        let is_stuck = waiting.values().any(|(_, since, _)| since.elapsed() >= STUCK_AFTER);
+        let can_commit = writer.has_quorums() && !is_stuck;
         let standing = Standing {
             first_slot: writer.first_slot(),
             can_commit,
+            is_stuck,
             is_resting,
             is_closed,
             awaits_publishing: writer.awaits_publishing(),

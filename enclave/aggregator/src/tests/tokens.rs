@@ -13,7 +13,7 @@ use super::{
     shard::{Node, SHARD, STATE, collecting, release},
     world::*,
 };
-use crate::api::Uses;
+use crate::{Request, api::Uses};
 
 pub struct Issuer(KeyPair);
 
@@ -53,6 +53,27 @@ fn offer_again(world: &mut World, keys: &[Hash], nodes: &[Node]) {
 fn spend(world: &World, hour: u32, cohort: u64, token: &[u8]) -> Sealed {
     let header = world.header(SHARD, hour);
     world.seal(&header, &[&world.record(&header, &[(cohort, 1)]), token].concat())
+}
+
+#[test]
+fn uploads_share_a_tag_if_they_share_a_token_and_a_thinned_section_counts_only_what_was_kept() {
+    let (mut world, nodes, _) = collecting::<1>(job(DENSE));
+    let (issuer, [node]) = (Issuer::guarding(&mut world, &nodes), &nodes);
+    let [shared, other] = [(); 2].map(|()| issuer.token(&world, TODAY, 0));
+    let uploads = [&shared, &other, &shared].map(|token| spend(&world, 0, 1, token));
+    let opened = node.open(slot(0), &uploads).unwrap();
+    let (tags, header) = (opened.tags.concat(), opened.sections[0].header);
+    assert!(tags[0] == tags[2] && tags[0] != tags[1], "{tags:?}");
+    assert_eq!(node.open(slot(0), &[spend(&world, 1, 2, &other)]).unwrap().tags, [[tags[1]]]);
+
+    let sealed = opened.sections[0].sealed.clone().unwrap();
+    let thin = |kept: &[bool]| node.ask(Request::ThinSection(header, sealed.clone(), kept.into()));
+    for wrong in [&[][..], &[true], &[true; 6], &[false; 3]] {
+        assert!(thin(wrong).is_err(), "{wrong:?}");
+    }
+    let count = |kept: [bool; 3]| node.count(STATE, &[(header, thin(&kept).unwrap())]).unwrap();
+    assert_eq!(count([true, false, true]), Uses { first: 1, repeats: 1 });
+    assert_eq!(count([false, true, false]), Uses { first: 1, repeats: 0 });
 }
 
 #[test]

@@ -1,13 +1,16 @@
 //! A node runs earlier builds to open their counts, and an earlier node may be given this build. So the bytes of all that passes
 //! between hosts and enclaves, and between two builds, are fixed here as release `2163fe1d` has them.
 
-use protocol::{Day, GroupId, Hash, Header, LogUpdate, PublicKey, Slot, Slots, encode};
+use protocol::{Day, GroupId, Hash, Header, LogUpdate, PublicKey, Slot, Slots, encode, service::Outcome};
 use serde::Serialize;
 
 use super::{errands::Disk, shard::start, world::*};
 use crate::{
     Enclave, Request,
-    api::{Ask, NODES, PartName, PartialId, Refusal, Reserved, Sealed, SealingKeyId, Setup, Source},
+    api::{
+        Ask, NODES, OpenedSection, PartName, PartialId, Refusal, Reserved, Sealed, SealingKeyId, Sections,
+        Setup, Source,
+    },
     seal::{Purpose, Secret, parse},
 };
 
@@ -84,6 +87,17 @@ fn questions_and_their_answers_keep_their_bytes() {
         )
     );
     assert_eq!(outline(&[Source::Peer, Source::Nowhere, Source::In(8)]).0, [1, 2, 3]);
+}
+
+#[test]
+fn opened_sections_pass_between_a_host_and_a_build_of_which_one_knows_no_tags() {
+    type Earlier = (Vec<Outcome>, Vec<OpenedSection>, u64);
+    let (outcomes, tags) = (vec![Outcome::Retry], vec![vec![[7; 8]]]);
+    let earlier: Earlier = (outcomes.clone(), Vec::new(), 3);
+    let read: Sections = parse(&encode(&earlier)).unwrap();
+    assert_eq!((&read.outcomes, read.late_uploads, read.tags.len()), (&outcomes, 3, 0));
+    let later = encode(&Sections { tags, ..read });
+    assert_eq!(encode(&parse::<Earlier>(&later).unwrap()), encode(&earlier));
 }
 
 /// One build opens the chunks of cells that another has sealed.

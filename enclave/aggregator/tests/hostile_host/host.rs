@@ -300,7 +300,7 @@ impl<'a> HostileHost<'a> {
             self.judge.note(Event::ExpiredKeyRefused);
             return None;
         }
-        let Sections { outcomes, sections, late_uploads } = opened?;
+        let Sections { outcomes, sections, late_uploads, .. } = opened?;
         self.view.borrow_mut().push(format!("{outcomes:?} {late_uploads}"));
         for OpenedSection { header, uploads: receipts, sealed } in sections {
             for (place, it) in &receipts {

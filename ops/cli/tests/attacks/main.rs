@@ -10,6 +10,7 @@ mod chips;
 mod clones;
 mod copies;
 mod disks;
+mod floods;
 mod fronts;
 mod keys;
 mod leaks;

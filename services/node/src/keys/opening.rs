@@ -9,9 +9,10 @@ use std::{
 use aggregator::{Request, api::Sections};
 use futures_util::future::join_all;
 use protocol::{
-    Slot, Upload,
+    Header, PublicKey, Slot, Upload,
     service::{Batch, Outcome},
 };
+use transport::Bytes;
 
 use super::{Build, Keys};
 
@@ -20,6 +21,23 @@ impl Keys {
     pub fn is_for_a_lost_key(&self, upload: &[u8]) -> bool {
         let is_gone = |key| self.running().iter().any(|build| build.holdings.borrow().is_gone(&key));
         Upload::parse(upload).is_ok_and(|it| is_gone(it.header.key))
+    }
+
+    /// Whether it waits for keys, and meanwhile could open no upload to any of the `offered` ones, though another node may.
+    pub fn opens_none_of(&self, offered: &[PublicKey]) -> bool {
+        let serves = |build: &Arc<Build>| {
+            let holdings = build.holdings.borrow();
+            offered.iter().any(|key| holdings.may_open(key) || holdings.is_gone(key))
+        };
+        !self.running().iter().any(serves) && self.lacks().is_some()
+    }
+
+    /// The section that [`open`](Self::open) has just `sealed`, with only the uploads that are `kept`.
+    pub async fn thin(&self, header: Header, sealed: Bytes, kept: Vec<bool>) -> io::Result<Bytes> {
+        let has_key = |build: &Arc<Build>| build.holdings.borrow().held.upload_keys.contains(&header.key);
+        let build = self.running().into_iter().find(has_key);
+        let build = build.ok_or_else(|| io::Error::other("the enclave that opened the uploads has ended"))?;
+        build.enclave.call(Request::ThinSection(header, sealed, kept)).await
     }
 
     /// Opens each upload in the enclave that holds its key, if this triple may write under that. The uploads of an enclave that
@@ -39,13 +57,16 @@ impl Keys {
         let mut all = Sections {
             outcomes: sent_to.iter().map(|key| key.map_or(Outcome::Invalid, |_| Outcome::Unknown)).collect(),
             sections: Vec::new(),
+            tags: Vec::new(),
             late_uploads: self.running().iter().map(|it| it.late_uploads.load(Relaxed)).sum(),
         };
         for (places, answer) in answers.into_iter().filter(|(_, answer)| answer.is_ok() || !any_succeeded) {
-            let Sections { outcomes, mut sections, .. } = answer?;
+            let Sections { outcomes, mut sections, tags, .. } = answer?;
             places.iter().zip(outcomes).for_each(|(place, outcome)| all.outcomes[*place] = outcome);
             sections.iter_mut().flat_map(|it| &mut it.uploads).for_each(|(place, _)| *place = places[*place]);
             all.sections.extend(sections);
+            all.tags.extend(tags);
+            all.tags.resize(all.sections.len(), Vec::new());
         }
         Ok(all)
     }

@@ -11,7 +11,10 @@ use deployment::{Binaries, Loopback, MachineFolder, Node, Process, Role, Service
 use node::NodeConfig;
 use protocol::{
     Key, Verdict, decode, encode,
-    service::{BEGUN_HEADER, GROUP_HEADER, KEYS_PATH, KeyRequest, Outcome, STATUS_PATH, UPLOADS_PATH},
+    service::{
+        BEGUN_HEADER, GROUP_HEADER, KEYS_PATH, KeyRequest, Outcome, REMINDER, REMINDER_PATH, ReminderAnswer,
+        STATUS_PATH, UPLOADS_PATH,
+    },
 };
 use segment::{Digest, Section};
 use serde::{Serialize, de::DeserializeOwned};
@@ -324,7 +327,13 @@ impl Replica {
         Ok(decode(&self.call(Method::POST, KEYS_PATH, encode(request))?).unwrap())
     }
 
-    fn outcomes_of(&self, batch: &[Bytes]) -> Result<Vec<Outcome>> {
+    /// What it answers to a front's reminder.
+    pub fn says_it_can_save(&self) -> bool {
+        let answer = persist("an answer", || self.call(Method::POST, REMINDER_PATH, encode(&REMINDER)));
+        decode::<ReminderAnswer>(&answer).unwrap().has_quorum
+    }
+
+    pub fn outcomes_of(&self, batch: &[Bytes]) -> Result<Vec<Outcome>> {
         Ok(decode(&self.call(Method::POST, UPLOADS_PATH, encode(&batch.to_vec()))?)?)
     }
 
