@@ -20,7 +20,7 @@ It also read 5,000 to 10,000 uploads a second only to refuse them. Both grow wit
 ## Options
 | Option | Verdict |
 |---|---|
-| A budget of hedges, such as a tenth of all batches | Not built. A node that freezes needs every batch on its way hedged at once, and a burst that allows for that is spent just when it is needed |
+| A budget of hedges, such as a tenth of all batches | Not built then, but [later](bounded-overload.md). A node that freezes needs every batch on its way hedged at once, and a burst that allows for that is spent just when it is needed |
 | Wait for a high percentile of all answers | Not built. One slow node would lengthen the wait that is meant to escape it, which [was a fault before](the-tail-across-regions.md) |
 | **A first call that beats its hedge at most doubles the least wait, which halves every 2 s** | Chosen. A failed node wins no race, so failover is as quick as before |
 | The same, with the wait capped at 750 ms | Built first. On run 2's machines the front still sent 94 MB a second for about 24,000 receipts, since a full queue is 650 ms long. The cap is now a batch's whole 1.5 s |

@@ -1,0 +1,38 @@
+# Bounded overload: a budget for copies, and queues that are bounded in time
+
+**Decision.** Whatever a relay or a front sends a second time is paid for from a budget. Each queue on an upload's way is bounded in time as well as in size, by the server that holds it.
+
+## The problem
+An independent test of `7b0cf15e` made a deployment at half its capacity collapse for good in three ways: [LM2](bugs/lm2-every-batch-went-to-all-nodes.md), [LM3](bugs/lm3-m1-a-queue-for-phones-that-had-left.md) and [LM6](bugs/lm6-no-bundle-arrived-whole.md).
+Each was one loop. A delay caused copies, the copies caused delay, and the queues were long enough that all who stood in them had left.
+[Hedges in vain](hedges-in-vain.md) had weakened that loop, but put no bound on it. It was the third rule that tried to tell a busy node from a failed one by timing.
+
+## The rules
+| Where | Rule |
+|---|---|
+| Relay and front | Each byte that is sent earns a tenth of a byte for hedges, repeats and spare copies. Earnings fade over 10 s, so a second's traffic is saved up. 640 KiB are always there, so a light load may all be copied |
+| Relay | A link begins 256 KiB of bodies at a time, and the kernel keeps as much unsent. The rest wait 3 s, or 500 ms once the queue has stood that long. All bundles share 64 MiB |
+| Front | A queue that stands holds what was answered in the last second, or 4,096 uploads. The pause after a round of refusals doubles |
+| Node | It opens no round that has waited 2 s for a core, and none while a batch has waited 5 s for its commit. It [stores an upload once](bugs/lm1-one-upload-fills-the-disks.md) |
+
+## Options
+Only those that have figures were built.
+
+| Option | Verdict |
+|---|---|
+| **A budget in bytes, with savings** | Chosen. "Hedges in vain" had turned a budget down because a frozen node needs every batch on its way hedged at once. That is a tenth of a second's traffic, or half a second's across regions, and the savings cover it. If they are spent, leaving a node that has missed its reminders for 500 ms is free |
+| A budget in batches | After a pause the backlog comes as a few full batches, so a burst of ten would triple it |
+| No hedge to a node that is late itself | Two batches that are stuck on two nodes' connections would each bar the other's way out |
+| Remove the caution, now that there is a budget | Kept. It stops hedges while all are late, which leaves the savings for a real failure |
+| A deadline that travels with each upload | A relay may pass on nothing of a phone's request, hosts' clocks differ, and a time that is left is wrong by the wait in a socket. Each server bounds its own wait, which needs no new format |
+| Refuse at a front once the last answer took over a second | The news comes a second late, so the queue would swing between empty and full. What was answered in the last second is a window that paces itself |
+| Serve the newest first | After a freeze of a second at half the capacity, the oldest would wait two |
+| Refuse an upload at the relay if its length is not its offer's | It would not help an offer of 16 kB. Junk costs its sender as much as it costs the line |
+
+## Measurements
+MEASURED
+
+## What is left
+- A front's bound is in uploads, and is 64 MB for uploads of 16 kB while its nodes are down.
+- A store's peers still repeat a small put after 750 ms, within a bound of their own.
+- No seeded test yet starves each role and link in turn.
