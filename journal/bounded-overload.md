@@ -30,7 +30,7 @@ Only those that have figures were built.
 | Refuse an upload at the relay if its length is not its offer's | It would not help an offer of 16 kB. Junk costs its sender as much as it costs the line |
 
 ## Measurements
-MEASURED
+Each bug's page has its own scene, before and after.
 
 ## What is left
 - A front's bound is in uploads, and is 64 MB for uploads of 16 kB while its nodes are down.

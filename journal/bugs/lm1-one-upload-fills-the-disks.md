@@ -25,7 +25,7 @@ In the same scene, 449,751 copies were told `saved`, the disks stayed at 8 MB, a
 | Tell a token's second upload to retry at once | It would be `refused` after the close, and a browser that was restored from a backup would then send again what had been counted. That must be mended first. [D26](d26-two-uploads-with-one-token.md) needs this rule |
 | Remember the whole day | 400 million tags would take about 10 GB. Two generations of 900,000 take 52 MB, and a token gets a new allowance only after so many other tokens' uploads |
 
-**Cost.** COST
+**Cost.** One SHA-256 block in the enclave and three look-ups at the node for each upload, and up to 52 MB. A round that holds a copy costs one more request to the enclave.
 
 **What is left.**
 - A flood that has over 900,000 tokens outruns the table. Without tokens, anyone can seal new uploads.
