@@ -6,12 +6,12 @@
 |---|---|---|
 | The whole SDK in a worker, on synchronous requests | They cannot bypass the HTTP cache, through which a server could mark a browser. An opt-out would wait for them | Not built |
 | A second SDK in TypeScript, around `phone` | The history, the timetable and the checks of rows would be written twice | Not built |
-| **The same crate, one step at a time** | TypeScript makes the requests and stores the files. The timetable is shared, and `web/tasks.rs` drives it a second time | Chosen |
+| **The same crate, one step at a time** | TypeScript makes the requests and stores the files. The timetable is shared, and at first a second driver followed it | Chosen |
 
 **Durability.** `phone` expects a write to be durable when it returns, and IndexedDB cannot be waited for. But nothing leaves the phone during a step. So all of a step's writes go in one transaction before its requests are made,
 and if that fails the worker's phone is thrown away. A reload is then a crash between two steps, which the phone survives already.
 
-**No shared runs.** An app that is run once a day fetches its token beside its check-in, from a second thread. A page that stays open has spare runs. One that does not gives a day's run to the fetch, and that day's events go in the next upload.
+**The second driver** lacked rules of the first, and its tasks kept the lock while they waited. [Both are gone](one-daily-work-for-apps-and-pages.md).
 
 **Tabs and eviction are one problem**: the worker's copy may not be what is stored. Each write stores a random revision, and each call takes a Web Lock and compares it. The comparison is made again inside each write,
 or an eviction during a check-in would leave some of a phone's files. A browser that finds nothing is a new installation, and those give no job a second budget. We had expected eviction to need a mechanism of its own.

@@ -91,13 +91,20 @@ impl<S: Storage> Phone<S> {
         let Verified { known, slot, offer, .. } = verified;
         let runs = |id: &&Hash| known.stage(id).is_some() && known.jobs[*id].0.slots.contains(*slot);
         let Some(&stage) = offer.offer().jobs.iter().find(runs) else { return };
-        let has_joined = self.enrolment.as_ref().is_some_and(|it| it.stage == stage);
-        if has_joined || self.state.opted_out || !self.config.loads_models() {
+        // An app that passes over the candidate would run one model in both arms. So it joins no stage, and leaves any that it has joined.
+        let passes_over = self
+            .config
+            .schema()
+            .zip(known.stage(&stage))
+            .is_some_and(|(it, (_, model))| it.lacks_model(model.version));
+        let stage = if passes_over { Hash::default() } else { stage };
+        let is_settled = self.enrolment.as_ref().map_or(passes_over, |it| it.stage == stage);
+        if is_settled || self.state.opted_out || !self.config.loads_models() {
             return;
         }
         let seed = self.enrolment.as_ref().map_or_else(|| *random(), |it| it.seed);
         let enrolment = Enrolment { seed, stage, since: *slot };
-        if File::Arm.write(&mut self.storage, File::Arm.frame(&enrolment)).is_ok() {
+        if File::Arm.write(&mut self.storage, File::Arm.frame(&enrolment)).is_ok() || passes_over {
             self.enrolment = Some(enrolment.into());
         }
     }

@@ -12,7 +12,7 @@ use tlog::{Checkpoint, Hash};
 
 use crate::{
     Action, Change, Columns, Config, Event, Evidence, Fate, File, MemoryStorage, PaddedDisclosure, Refusal,
-    Storage, StorageError, Warning, WarningId,
+    Schema, Storage, StorageError, Warning, WarningId,
     arm::Enrolment,
     change_log::{BLOCK_BYTES, FreeBlocks},
     check_in::Waiting,
@@ -197,6 +197,32 @@ impl<S: Storage> Phone<S> {
         _ = File::State.overwrite(&mut self.storage, self.free_blocks.parity_offset(), block.parity.clone());
         self.free_blocks.add(block);
         self.state.apply(changes, &config);
+        Ok(())
+    }
+
+    /// The same, for an app that records by an `earlier` schema than the phone counts by, as a page does that was loaded before its
+    /// site's update. The rows, and the time up to `now`, are then that app's.
+    pub fn apply_by(&mut self, earlier: &Schema, changes: Vec<Change>, now: u64) -> Result<(), StorageError> {
+        if self.state.opted_out {
+            return Ok(());
+        }
+        let config = self.config.clone();
+        self.commit(|state| state.apply_by(earlier, changes, Slot::at(now).day(), &config))
+    }
+
+    /// Whether some job has yet to count a row that was recorded by a later schema than this one.
+    pub fn has_rows_beyond(&self, schema: &Schema) -> bool {
+        i64::from(self.state.rows.greatest_schema()) > schema.size()
+    }
+
+    /// Takes in what another phone with the same [`Config`] has written to the same storage, as another tab of a browser does. That must
+    /// have written no other file than the state, and have begun no task. This one's task goes on.
+    pub fn reread_state(&mut self) -> Result<(), StorageError> {
+        let file = File::State.read(&mut self.storage)?.unwrap_or_default();
+        let (mut state, free_blocks) = State::from_file(&file, &self.config)?;
+        state.adopt_schema(&self.config);
+        state.rows.dropped = self.state.rows.dropped;
+        (self.state, self.free_blocks) = (state, free_blocks);
         Ok(())
     }
 

@@ -268,6 +268,11 @@ impl Rows {
             .fold(self.counted_schema, u32::min)
     }
 
+    /// The size of the largest schema by which any row was recorded that some job has yet to count, or may have to again.
+    pub fn greatest_schema(&self) -> u32 {
+        self.rows.iter().filter(|row| !row.is_idle()).map(|row| row.schema).max().unwrap_or(0)
+    }
+
     /// The last day on which anything shows that the app ran.
     pub fn last_day_run(&self) -> Option<Day> {
         self.rows

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::{
-    Change, Column, Columns, Config, Fate, File, MAX_WARNINGS_BYTES, Meter, StorageError,
+    Change, Column, Columns, Config, Fate, File, MAX_WARNINGS_BYTES, Meter, Schema, StorageError,
     change_log::{BLOCK_BYTES, FreeBlocks, LOG_BYTES},
     check_in::MAX_TIME_TO_SEAL,
     head::Head,
@@ -197,6 +197,18 @@ impl State {
         Change::apply_all(changes, self);
         self.keep_to_consent(config);
         self.rows.make_way();
+    }
+
+    /// The same, for an app with an `earlier` schema than the present one, which has run `today`.
+    pub fn apply_by(&mut self, earlier: &Schema, changes: Vec<Change>, today: Day, config: &Config) {
+        let outline = Outline::of(earlier);
+        self.rows.set_schema(outline.size);
+        if let Err(place) = self.outlines.binary_search_by_key(&outline.size, |it| it.size) {
+            self.outlines.insert(place, outline);
+        }
+        self.apply(changes, config);
+        self.adopt_schema(config);
+        self.old_apps_day = self.old_apps_day.max(Some(today));
     }
 
     /// Takes the worst view of what a restored copy, or another installation, did up to the `present`, or up to the `last_day` that

@@ -8,6 +8,9 @@ use question::{CHECK_INS, Value, domain_name};
 
 use crate::{Column, Columns, MAX_COLUMNS_BYTES, Schema, SchemaError, Subject, Values};
 
+/// The column that says which model a phone runs.
+const MODEL_VERSION: &str = "model_version";
+
 /// Why the schema does not allow what the app tried to record. It names columns, and never repeats a value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -61,6 +64,17 @@ impl Schema {
     /// Whether the phone's column `name` may hold `value`. `None` if the app gives no such column.
     pub fn may_describe(&self, name: &str, value: &Value) -> Option<bool> {
         Some(allows(&self.described(name)?.values, value))
+    }
+
+    /// Whether an app with this schema cannot record that it runs the model of this `version`, and so passes over that model.
+    pub fn lacks_model(&self, version: u32) -> bool {
+        self.may_describe(MODEL_VERSION, &Value::Integer(version.into())) == Some(false)
+    }
+
+    /// What a job [needs](question::Question::needs), if no app that [lacks](Self::lacks_model) this model is to answer it.
+    pub fn need_for_model(&self, version: u32) -> Option<(String, (i64, i64))> {
+        let number = self.described(MODEL_VERSION)?.values.number(&Value::Integer(version.into()))?;
+        Some((MODEL_VERSION.into(), (number, number)))
     }
 
     fn described(&self, name: &str) -> Option<&Column> {

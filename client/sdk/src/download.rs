@@ -87,7 +87,7 @@ impl Tally {
         loop {
             // One byte more than a part, which shows whether another follows.
             let call = Call::of(download.request).for_bytes(file.len(), file.len() + PART_BYTES);
-            let body = session.send(session.front(), call)?;
+            let body = session.call(session.front(), call)?;
             // Any server may ignore a range.
             let is_whole = Hash::of(&body) == *download.hash;
             if is_whole {

@@ -10,16 +10,22 @@
 
 mod changes;
 mod deployment;
+mod device;
 mod error;
 mod history;
 mod public_text;
+mod run;
 mod schedule;
+mod shared_run;
 mod standing;
 mod steps;
+mod tasks;
 mod timetable;
 mod verification;
 
 // With files and threads.
+#[cfg(unix)]
+mod app;
 #[cfg(unix)]
 mod check_in;
 #[cfg(unix)]
@@ -40,8 +46,6 @@ mod queue;
 mod recording;
 #[cfg(unix)]
 mod session;
-#[cfg(unix)]
-mod shared_run;
 #[cfg(unix)]
 mod store;
 #[cfg(unix)]
@@ -81,12 +85,12 @@ pub use changes::Action;
 pub use deployment::{Deployment, deployment_files};
 pub use error::TallyError;
 pub use history::{Build, Delivery, Job, Upload};
+pub use run::DailyWork;
 pub use schedule::{seconds_until_next_check_in, seconds_until_retry};
 pub use steps::{CheckIn, Outcome};
 pub use verification::{EndorsedBuild, OfferedJob, Verification};
 #[cfg(unix)]
 pub use {
-    daily_work::DailyWork,
     https::{Https, HttpsError, Request, Response},
     limit::Cancellation,
     models::Model,

@@ -12,9 +12,11 @@ use protocol::Hash;
 
 use crate::{
     Tally, TallyError,
+    app::block_on,
     download::{PARTIAL, partial_name},
     folder::Folder,
-    session::{BUSY, Session},
+    session::Session,
+    tasks::{self, BUSY},
 };
 
 const PREFIX: &str = "model-";
@@ -22,7 +24,6 @@ const PREFIX: &str = "model-";
 const PINNED: &str = "pinned-";
 /// An empty file for each attached model's file that has come, whether or not there was room to keep it.
 const FETCHED: &str = "fetched-";
-const VERSION_COLUMN: &str = "model_version";
 /// The free space that a model must leave, so that the phone can still write its state and its history.
 pub(crate) const SPARE_BYTES: u64 = 4 << 20;
 
@@ -44,8 +45,8 @@ impl Tally {
     #[uniffi::method(default(version = None))]
     pub fn update_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
         let session = self.session().ok_or_else(|| TallyError::Model(BUSY.into()))?;
-        session.is_for_models.set(true);
-        self.refresh(&session)?;
+        session.notes.is_for_models.set(true);
+        block_on(tasks::refresh(&session))?;
         let downloaded = self.download_model(&session, version, true)?;
         let downloaded =
             downloaded.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
@@ -63,11 +64,6 @@ impl Tally {
 }
 
 impl Tally {
-    pub(crate) fn refresh(&self, session: &Session) -> Result<(), TallyError> {
-        let refreshed = self.exchange(session, None, Phone::refresh);
-        refreshed.map(drop).map_err(|why| TallyError::Model(session.explain(why)))
-    }
-
     /// Downloads what the phone lacks of a model in the last offer that it verified: the given version, or else the newest.
     /// Returns its version, or `None` if that offer has no such model. Only if the app itself asks does a [pinned](Self::pin) one make way.
     pub(crate) fn download_model(
@@ -133,8 +129,7 @@ impl Tally {
 
     /// The newest is least. But versions that the app's schema lacks come last, since their warnings cannot be recorded.
     fn rank(&self, version: u32) -> (bool, Reverse<u32>) {
-        let is_held = self.schema.may_describe(VERSION_COLUMN, &phone::Value::Integer(version.into()));
-        (is_held == Some(false), Reverse(version))
+        (self.schema.lacks_model(version), Reverse(version))
     }
 
     fn held_file(&self, hash: &Hash) -> Option<Vec<u8>> {
@@ -211,7 +206,7 @@ impl Tally {
         let file = self.download(session, hash).ok_or_else(|| {
             let problem =
                 format!("the front did not send the model's file {name} as it is logged; try again");
-            TallyError::Model(session.explain(problem))
+            TallyError::Model(session.notes.explain(problem))
         })?;
         Ok(Some(file))
     }

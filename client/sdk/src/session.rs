@@ -1,7 +1,7 @@
 //! A spell of talking to servers: a check-in, a fetch of tokens, a model's download, or several of them.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::Cell,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, TryLockError, atomic::Ordering::Relaxed},
     thread,
@@ -9,15 +9,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use phone::Fate;
-use protocol::Slot;
 
 use crate::{
     Https, HttpsError, Tally,
+    device::Notes,
     https::{Call, is_within_a_request},
     limit::Limit,
     store::{Pause, lock},
-    timetable::Timetable,
 };
 
 /// A session makes no request once it has lasted this long, and a second more for each so many bytes that it has received.
@@ -27,30 +25,19 @@ const LEAST_BYTES_PER_SECOND: u64 = 16 << 10;
 
 /// For each spell of this length that a session waits, it writes what the app has recorded. That is within a flush's patience.
 pub(crate) const FLUSH_INTERVAL: Duration = Duration::from_secs(12);
-/// Why a task could not begin.
-pub(crate) const BUSY: &str =
-    "another task is under way; try again later, at a time of the app's own choosing";
 
 /// A phone has one at a time. While it lasts, nothing is written because the app has recorded it.
 pub(crate) struct Session<'a> {
     https: MutexGuard<'a, Arc<dyn Https>>,
-    /// Why the last request that failed did so. The phone itself is told only that there was no response.
-    pub last_failure: Cell<Option<String>>,
-    /// Whether any request may have left the phone, once one has been tried.
-    pub has_network: Cell<Option<bool>>,
+    pub issuer: Option<Arc<dyn Https>>,
+    pub notes: Notes,
     deadline: Cell<Instant>,
-    /// What has become of uploads in its latest exchange.
-    pub fates: RefCell<Vec<(Slot, Fate)>>,
     /// Whether a write that was under way when it began has been waited out.
     pub has_flushed: Cell<bool>,
-    /// Whether the app has asked for a model, which alone needs no consent.
-    pub is_for_models: Cell<bool>,
     pub limit: Limit,
-    /// Once it has been read.
-    pub timetable: Cell<Option<Timetable>>,
     /// How long it has waited since it last wrote what the app recorded.
     waited: Cell<Duration>,
-    tally: &'a Tally,
+    pub tally: &'a Tally,
     _pause: Pause<'a>,
 }
 
@@ -91,14 +78,11 @@ impl Tally {
         self.awaits_issuer.store(false, Relaxed);
         Session {
             https,
-            last_failure: Cell::new(None),
-            has_network: Cell::new(None),
-            fates: RefCell::default(),
+            issuer: None,
+            notes: Notes::default(),
             has_flushed: Cell::new(false),
             deadline: Cell::new(Instant::now() + PATIENCE),
-            is_for_models: Cell::new(false),
             limit: Limit::default(),
-            timetable: Cell::new(None),
             waited: Cell::default(),
             tally: self,
             _pause: self.store.pause_writer(),
@@ -112,8 +96,8 @@ impl Session<'_> {
         &self.https
     }
 
-    pub fn send(&self, https: &Arc<dyn Https>, call: Call) -> Result<Bytes, HttpsError> {
-        if !self.is_for_models.get() && self.tally.is_opted_out() {
+    pub fn call(&self, https: &Arc<dyn Https>, call: Call) -> Result<Bytes, HttpsError> {
+        if !self.notes.is_for_models.get() && self.tally.is_opted_out() {
             return Err(HttpsError::NotSent { why: "the user has opted out".into() });
         }
         let is_late = Instant::now() >= self.deadline.get();
@@ -127,9 +111,9 @@ impl Session<'_> {
     }
 
     pub fn note_answer(&self, answer: &Result<Bytes, HttpsError>) {
-        self.has_network.update(|it| it.max(Some(!matches!(answer, Err(HttpsError::NotSent { .. })))));
+        self.notes.has_network.update(|it| it.max(Some(!matches!(answer, Err(HttpsError::NotSent { .. })))));
         if let Err(why) = answer {
-            self.last_failure.set(Some(why.to_string()));
+            self.notes.last_failure.set(Some(why.to_string()));
         }
     }
 
@@ -170,10 +154,5 @@ impl Session<'_> {
     #[cfg(test)]
     pub fn use_up_patience(&self) {
         self.deadline.set(Instant::now());
-    }
-
-    /// `problem` in words, with the network's part in it if it had one.
-    pub fn explain(&self, problem: impl ToString) -> String {
-        crate::steps::explain(problem, self.last_failure.take())
     }
 }

@@ -2,24 +2,42 @@
 //!
 //! **It stores all that a call has written, in one transaction, before it acts on the call's answer.** If it cannot, it throws this
 //! phone away and opens the stored one. So a write counts as durable here, and a reload is a crash between two calls.
+//!
+//! Other tabs write too, even between two steps of a task. If they have written only the state, the page has that read again, and the
+//! task goes on. After anything else it opens the stored phone, which has no task.
 
 pub(crate) mod host;
-mod tasks;
+mod schemas;
+mod tab;
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, HashMap},
+    mem,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
-use phone::{Change, Config, Phone, Response, Schema, WarningId};
-use serde::Deserialize;
+use phone::{Change, Config, File, Phone, Refusal, Schema, WarningId};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
-use self::tasks::{Exchange, Task};
+use self::tab::{Reply, Tab, Task};
 use crate::{
-    Action, Deployment, TallyError, Verification, changes, folder::Folder, history, page_clock::PageClock,
-    schedule::now, steps::tidy_history,
+    Action, CheckIn, Deployment, TallyError, Verification, changes,
+    device::Device,
+    folder::Folder,
+    history,
+    page_clock::PageClock,
+    run::{MIN_SPARE, Run},
+    schedule::now,
+    steps::tidy_history,
+    tasks,
 };
 
 /// What a page opens Tally with.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub(crate) struct Settings {
     deployment: HashMap<String, String>,
     schema: String,
@@ -27,22 +45,22 @@ pub(crate) struct Settings {
     sandbox: bool,
 }
 
-/// What it can then ask. The methods of `web/index.ts` say what each means.
+/// What it can then ask. The methods of `web/index.ts` say what most of them mean.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub(crate) enum Call {
     Record(Vec<Row>),
     OptIn,
-    OptOut,
     IsOptedOut,
-    NameDomains(bool),
+    NameDomains,
     History,
     Verification,
     Evidence,
-    CheckIn,
+    CheckIn { has_waited: bool },
     FetchTokens { account: String },
     DoDailyWork { account: Option<String> },
-    Resume { may_have_left: bool, is_stopped: bool, failure: Option<String> },
+    Resume(Reply),
+    RereadState,
     TestBackdateInstallation,
     TestMakeCheckInDue,
 }
@@ -56,74 +74,144 @@ pub(crate) enum Row {
 }
 
 pub(crate) struct Browser {
-    phone: Phone<Folder>,
+    settings: Settings,
+    phone: Rc<RefCell<Phone<Folder>>>,
     config: Config,
+    /// The page's own.
     schema: Schema,
-    exchange: Option<Exchange>,
+    /// Whether the phone counts by [a newer one](schemas).
+    is_outdated: bool,
+    has_issuer: bool,
+    task: Option<Task>,
+    /// How many of the rows that have made way the page has been told of.
+    told_of_drops: u64,
 }
 
 impl Browser {
     /// Also returns where the servers are.
     pub fn open(settings: Settings) -> Result<(Self, Json), TallyError> {
-        let deployment = Deployment::new(settings.deployment)?;
+        let deployment = Deployment::new(settings.deployment.clone())?;
         let deployment = if settings.sandbox { deployment.test_sandbox()? } else { deployment };
         let (config, schema) = deployment.configure(&settings.schema, settings.encapsulate)?;
-        let clock = std::sync::Arc::new(PageClock::new(host::Worker));
-        let config = config.with_clock(clock).blind_to_restores().without_models();
-        let mut phone = Phone::open(config.clone(), Folder)?;
+        let config = config.with_clock(Arc::new(PageClock::new(host::Worker))).blind_to_restores();
+        let newer = schemas::newer_than(&schema)?;
+        let is_outdated = newer.is_some();
+        let config = newer.into_iter().fold(config.without_models(), Config::with_schema);
+        let mut phone = open_as_the_user_chose(&config)?;
         if deployment.is_sandbox {
             phone.backdate_installation()?;
         }
-        // A browser counts as on only while the page is open.
-        phone.note_running(now())?;
-        tidy_history(&phone, &Folder)?;
         let addresses = json!({ "front": deployment.servers(), "issuer": deployment.issuer_addresses() });
-        Ok((Self { phone, config, schema, exchange: None }, addresses))
+        let (phone, has_issuer) = (Rc::new(phone.into()), !deployment.issuer_addresses().is_empty());
+        let browser =
+            Self { settings, phone, config, schema, is_outdated, has_issuer, task: None, told_of_drops: 0 };
+        browser.note_running()?;
+        Ok((browser, addresses))
     }
 
-    /// `response` gives that to the request in this place of the last answer.
-    pub fn answer(&mut self, call: Call, response: impl Fn(usize) -> Response) -> Result<Json, TallyError> {
+    /// What the page must know after every call.
+    pub fn news(&mut self) -> Json {
+        let phone = self.phone.borrow();
+        let dropped = phone.dropped_events();
+        let untold = dropped.saturating_sub(mem::replace(&mut self.told_of_drops, dropped));
+        json!({ "dropped": untold, "namesDomains": phone.names_domains() })
+    }
+
+    pub fn answer(&mut self, call: Call) -> Result<Json, TallyError> {
+        let is_opted_out = self.phone.borrow().is_opted_out();
         match call {
             Call::Record(rows) => return self.record(rows),
             // A page may repeat either choice whenever it is opened.
-            Call::OptIn if !self.phone.is_opted_out() => {}
-            Call::NameDomains(on) if on == self.phone.names_domains() => {}
-            Call::OptIn => self.phone.opt_in().and_then(|()| self.phone.note_running(now()))?,
-            Call::OptOut => {
-                history::wipe(&Folder)?;
-                self.phone.opt_out()?;
+            Call::OptIn if !is_opted_out => {}
+            Call::NameDomains if self.phone.borrow().names_domains() => {}
+            Call::OptIn => {
+                self.phone.borrow_mut().opt_in()?;
+                self.note_running()?;
+                return Ok(json!(true));
             }
-            Call::IsOptedOut => return Ok(json!(self.phone.is_opted_out())),
-            Call::NameDomains(on) => {
-                self.phone.name_domains(on)?;
-                tidy_history(&self.phone, &Folder)?;
-            }
+            Call::NameDomains => self.phone.borrow_mut().name_domains(true)?,
+            Call::IsOptedOut => return Ok(json!(is_opted_out)),
             Call::History => return Ok(json!(history::read(&Folder))),
-            Call::Verification => return Ok(json!(self.phone.facts().map(Verification::from))),
-            Call::Evidence => return Ok(json!(self.phone.evidence()?)),
-            Call::CheckIn => return self.begin(Task::CheckIn, None),
+            Call::Verification => return Ok(json!(self.phone.borrow().facts().map(Verification::from))),
+            Call::Evidence => return Ok(json!(self.phone.borrow_mut().evidence()?)),
+            Call::CheckIn { has_waited } => {
+                return self.begin(None, async move |tab| {
+                    // The issuer knows the account, and by holding back its answer it could choose the moment of the upload.
+                    if has_waited && tab.timetable().check_in.is_barred(now()) {
+                        return CheckIn::busy(tasks::BUSY);
+                    }
+                    let check_in = tasks::check_in(tab, Duration::ZERO).await;
+                    tasks::note_reported(tab, &check_in);
+                    check_in
+                });
+            }
             Call::FetchTokens { account } => {
-                self.phone.name_account(&account);
-                return self.begin(Task::FetchTokens, None);
+                return self.begin(Some(account), async |tab| tasks::fetch_tokens(tab).await);
             }
             Call::DoDailyWork { account } => {
-                account.iter().for_each(|it| self.phone.name_account(it));
-                return self.begin_run(account.is_some());
+                let run = Run { always_update_model: false, spare: MIN_SPARE };
+                return self.begin(account, async move |tab| run.on(tab).await);
             }
-            Call::Resume { may_have_left, is_stopped, failure } => {
-                return self.resume(may_have_left.then_some(response), is_stopped, failure);
-            }
-            Call::TestBackdateInstallation => self.phone.backdate_installation()?,
-            Call::TestMakeCheckInDue => self.change_timetable(|it| it.make_check_in_due(now()))?,
+            Call::Resume(reply) => return Ok(self.go_on(Some(reply))),
+            Call::RereadState => self.phone.borrow_mut().reread_state()?,
+            Call::TestBackdateInstallation => self.phone.borrow_mut().backdate_installation()?,
+            Call::TestMakeCheckInDue => self.tab(false).change_timetable(|it| it.make_check_in_due(now()))?,
         }
         Ok(Json::Null)
     }
 
+    /// A browser counts as on only while a page is open. Nothing is stored before the user has agreed.
+    fn note_running(&self) -> Result<(), TallyError> {
+        let mut phone = self.phone.borrow_mut();
+        if !self.is_outdated && !phone.is_opted_out() {
+            schemas::store(&self.settings.schema)?;
+        }
+        Ok(phone.note_running(now())?)
+    }
+
+    fn tab(&self, has_account: bool) -> Tab {
+        Tab::new(self.phone.clone(), self.config.clone(), self.has_issuer && has_account)
+    }
+
+    fn begin<T: Serialize>(
+        &mut self,
+        account: Option<String>,
+        work: impl AsyncFnOnce(&Tab) -> T + 'static,
+    ) -> Result<Json, TallyError> {
+        if self.is_outdated {
+            self.count_as_an_old_tab()?;
+        }
+        account.iter().for_each(|it| self.phone.borrow_mut().name_account(it));
+        self.task = Some(Task::new(self.tab(account.is_some()), work));
+        Ok(self.go_on(None))
+    }
+
+    /// The site may have taken its update back. So once the newer schema's rows are counted, the phone goes by this tab's again.
+    fn count_as_an_old_tab(&mut self) -> Result<(), TallyError> {
+        if self.phone.borrow().has_rows_beyond(&self.schema) {
+            return Ok(self.phone.borrow_mut().apply_by(&self.schema, Vec::new(), now())?);
+        }
+        schemas::store(&self.settings.schema)?;
+        *self = Self::open(self.settings.clone())?.0;
+        Ok(())
+    }
+
+    fn go_on(&mut self, reply: Option<Reply>) -> Json {
+        let Some(task) = self.task.take() else {
+            let why = if self.phone.borrow().is_opted_out() { Refusal::OptedOut } else { Refusal::Stopped };
+            return json!({ "ended": CheckIn::new(Err(why), 0, None) });
+        };
+        let step;
+        (step, self.task) = task.go_on(reply);
+        step
+    }
+
     /// Returns why each row that the schema refused was refused.
     fn record(&mut self, rows: Vec<Row>) -> Result<Json, TallyError> {
+        let mut phone = self.phone.borrow_mut();
         let (mut description, mut changes, mut refusals) =
-            (self.phone.description().clone(), Vec::new(), Vec::new());
-        for row in rows.into_iter().filter(|_| !self.phone.is_opted_out()) {
+            (phone.description().clone(), Vec::new(), Vec::new());
+        for row in rows.into_iter().filter(|_| !phone.is_opted_out()) {
             let checked = match row {
                 Row::Description(columns) => changes::description(&self.schema, &to_pairs(columns)),
                 Row::Event(id, table, columns) => {
@@ -137,9 +225,25 @@ impl Browser {
             changes.extend(checked.change);
             refusals.extend(checked.refusal);
         }
-        self.phone.apply(changes)?;
+        if self.is_outdated { phone.apply_by(&self.schema, changes, now()) } else { phone.apply(changes) }?;
         Ok(json!(refusals))
     }
+}
+
+/// A page withdraws a consent by deleting its mark, which takes neither a turn nor any room. The rest follows here.
+fn open_as_the_user_chose(config: &Config) -> Result<Phone<Folder>, TallyError> {
+    let is_missing = |file: File| Folder.read(file.name()).map(|it| it.is_none());
+    if is_missing(File::OptOut)? && !is_missing(File::State)? {
+        Folder.replace(File::OptOut.name(), &[])?;
+    }
+    let mut phone = Phone::open(config.clone(), Folder)?;
+    if phone.is_opted_out() {
+        history::wipe(&Folder)?;
+    } else if phone.names_domains() && is_missing(File::NoDomains)? {
+        phone.name_domains(false)?;
+    }
+    tidy_history(&phone, &Folder)?;
+    Ok(phone)
 }
 
 /// A value of any other type, such as a fraction, becomes a name that no schema allows.

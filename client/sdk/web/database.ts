@@ -4,33 +4,86 @@ import type { Buffers, Writes } from "./worker.js";
 
 const FORMAT = 1;
 const STORE = "files";
-/** A random name for the stored files, which each write replaces. There is none before the first. */
+/** A random name for the stored files, which each write replaces. A write of only the state keeps the part before any dot. */
 const REVISION = "revision";
-export type Revision = string | undefined;
+export const STATE = "file/state";
 
-/** The files, unless they are still those of `known`. */
-export function load(name: string, known?: { revision: Revision }): Promise<{ revision: Revision; files: Buffers } | undefined> {
-  return transact(name, "readonly", async (store) => {
-    const revision: Revision = await result(store.get(REVISION));
-    if (known && known.revision === revision) return undefined;
-    const [keys, values] = await Promise.all([result(store.getAllKeys()), result(store.getAll())]);
+/** Which files are stored. A deletion cannot write a revision, so their names tell of that. */
+export interface Version {
+  revision?: string;
+  names: string[];
+}
+
+/** The files are no longer those that a write was made from. */
+export class Overtaken extends Error {}
+
+export function isSame(one: Version, other: Version): boolean {
+  return one.revision === other.revision && `${one.names}` === `${other.names}`;
+}
+
+/** Whether they differ at most in the state, as when another tab has recorded a row. */
+export function isAkin(one: Version, other: Version): boolean {
+  return lineage(one) === lineage(other) && `${one.names}` === `${other.names}`;
+}
+
+function lineage({ revision }: Version): string | undefined {
+  return revision?.split(".")[0];
+}
+
+export function storedVersion(name: string): Promise<Version> {
+  return atOnce(name, "readonly", versionOf);
+}
+
+export function load(name: string): Promise<{ version: Version; files: Buffers }> {
+  return atOnce(name, "readonly", async (store) => {
+    const [version, keys, values] = await Promise.all([versionOf(store), result(store.getAllKeys()), result(store.getAll())]);
     const files: Buffers = new Map(keys.map((key, place) => [`${key}`, values[place]]));
     files.delete(REVISION);
-    return { revision, files };
+    return { version, files };
   });
 }
 
-/** Durably writes all of `files` or none. It refuses if `revision` has been evicted, since they would be only some of a phone's. */
-export function save(name: string, revision: Revision, files: Writes): Promise<Revision> {
+/** Durably writes all of `files` or none. It throws `Overtaken` unless `version` is still the stored one. */
+export function save(name: string, version: Version, files: Writes): Promise<Version> {
+  const isOnlyState = files.size === 1 && files.has(STATE) && version.revision !== undefined;
+  return replace(name, version, files, isOnlyState ? `${lineage(version)}.${crypto.randomUUID()}` : crypto.randomUUID());
+}
+
+/** The same for deletions alone, which a browser allows even when its storage is full. */
+export function erase(name: string, version: Version, keys: string[]): Promise<Version> {
+  return replace(name, version, new Map(keys.map((key) => [key, undefined])), undefined);
+}
+
+/** Deletes a file, whatever the version is. */
+export async function remove(name: string, key: string): Promise<void> {
+  await atOnce(name, "readwrite", (store) => result(store.delete(key)));
+}
+
+function replace(name: string, version: Version, files: Writes, revision: string | undefined): Promise<Version> {
   return transact(name, "readwrite", async (store) => {
-    if ((await result(store.get(REVISION))) !== revision) throw new Error("the browser has cleared Tally's storage");
-    const next = crypto.randomUUID();
-    for (const [key, bytes] of files) {
-      if (bytes) store.put(bytes, key);
+    if (!isSame(await versionOf(store), version)) throw new Overtaken("another tab has written, or the browser has cleared Tally's storage");
+    const names = new Set(version.names);
+    for (const [key, value] of [...files, [REVISION, revision] as const]) {
+      if (value) store.put(value, key);
       else store.delete(key);
+      names[value ? "add" : "delete"](key);
     }
-    store.put(next, REVISION);
-    return next;
+    store.transaction.commit();
+    return { revision, names: [...names].sort() };
+  });
+}
+
+async function versionOf(store: IDBObjectStore): Promise<Version> {
+  const [revision, keys] = await Promise.all([result(store.get(REVISION)), result(store.getAllKeys())]);
+  return { revision, names: keys.map(String) };
+}
+
+/** For `work` that makes all its requests before it waits. Once committed, a transaction ends even if its tab is frozen, and so holds up no other. */
+function atOnce<T>(name: string, mode: IDBTransactionMode, work: (store: IDBObjectStore) => Promise<T>): Promise<T> {
+  return transact(name, mode, (store) => {
+    const worked = work(store);
+    store.transaction.commit();
+    return worked;
   });
 }
 
@@ -48,7 +101,11 @@ async function transact<T>(name: string, mode: IDBTransactionMode, work: (store:
       transaction.onabort = () => reject(transaction.error);
     });
     const worked = work(transaction.objectStore(STORE)).catch((error) => {
-      transaction.abort();
+      try {
+        transaction.abort();
+      } catch {
+        // It has been committed, or has failed already.
+      }
       throw error;
     });
     return (await Promise.all([worked, committed]))[0];

@@ -1,9 +1,13 @@
 // Tally for a page. See docs/sdk.md, which also says what a browser cannot promise.
 
 import { Core } from "./core.js";
-import { type Credential, type Request, sleep, Visit } from "./https.js";
-import type { Action, CheckIn, DailyWork, Options, Schema, Upload, Verification } from "./types.js";
-import type { Buffers } from "./worker.js";
+import type { Credential } from "./https.js";
+import { Lock } from "./lock.js";
+import { type Ending, Task } from "./task.js";
+import type { Action, CheckIn, DailyWork, Options, RecordingError, Schema, Upload, Verification } from "./types.js";
+import { sleepLong, unlessLate, within } from "./waiting.js";
+import { type Consent, Withdrawals } from "./withdrawals.js";
+import type { News } from "./worker.js";
 
 export type * from "./types.js";
 export type { Credential };
@@ -11,7 +15,10 @@ export type { Credential };
 const MAX_QUEUED = 10_000;
 const MAX_MESSAGES = 100;
 const REWRITE_MS = 10_000;
+const FLUSH_MS = 20_000;
 const SECONDS_AFTER_AN_ERROR = 900;
+const SECONDS_AFTER_A_STOP = 30;
+const STOPPED: CheckIn = { outcome: "retry", code: "stopped", detail: "the task was stopped before it began", daysLost: 0 };
 const ACTIONS: readonly string[] = ["trusted", "blocked", "reported"] satisfies Action[];
 
 /** Who is signed in. */
@@ -30,30 +37,36 @@ export interface Run {
 
 export class Tally<S extends Schema> {
   readonly #core: Core;
-  /** Tells other tabs that the user has withdrawn consent. */
-  readonly #tabs: BroadcastChannel;
-  /** Aborts every task that began before that. */
+  /** Only tasks wait for this, so that there is one at a time. */
+  readonly #tasks: Lock;
+  readonly #withdrawals: Withdrawals;
+  /** How often this tab has heard of each. */
+  readonly #withdrawn: Record<Consent, number> = { all: 0, domains: 0 };
+  /** Aborts every task that began before the user withdrew a consent. */
   #consent = new AbortController();
+  /** Aborts when the user opts in. */
+  #choice = new AbortController();
+  #namesDomains = false;
   /** The rows that one write will take. No other call of this tab has come since the first of them. */
   #batch?: unknown[];
   /** The rows of writes that failed. */
   #unwritten: unknown[] = [];
   #rewrite?: ReturnType<typeof setTimeout>;
   #queued = 0;
-  readonly #errors = new Map<string, number>();
+  readonly #errors = new Map<string, RecordingError>();
   #nextId = Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 12n);
 
   private constructor(schema: string, { deployment, name = "tally", encapsulate = false, testSandbox = false }: Options) {
-    this.#core = new Core(name, { deployment, schema, encapsulate, sandbox: testSandbox });
-    this.#tabs = new BroadcastChannel(name);
-    this.#tabs.onmessage = () => this.#stopTasks();
+    this.#withdrawals = new Withdrawals(name, (consent) => this.#hearOfWithdrawal(consent));
+    this.#core = new Core(name, { deployment, schema, encapsulate, sandbox: testSandbox }, this.#withdrawals, (news) => this.#hear(news));
+    this.#tasks = new Lock(`${name}/task`);
   }
 
   /** Apps call the generated `openEvents`, which gives this the schema's text and types. */
   static async open<S extends Schema>(schema: string, options: Options): Promise<Tally<S>> {
     if (!isSecureContext) throw new Error("Tally needs a page that is served over HTTPS, or from localhost");
     const tally = new Tally<S>(schema, options);
-    await tally.flush();
+    await tally.#inTurn(async () => {});
     return tally;
   }
 
@@ -71,32 +84,31 @@ export class Tally<S extends Schema> {
   /** Adds to what the user did about a warning. */
   recordAction(warning: number, action: Action): void {
     if (Number.isSafeInteger(warning) && warning >= 0 && ACTIONS.includes(action)) this.#enqueue({ action: [warning, action] });
-    else this.#countError(`an action was refused: it needs a number from record(), and one of ${ACTIONS.join(", ")}`);
+    else this.#countError("REFUSED", `an action was refused: it needs a number from record(), and one of ${ACTIONS.join(", ")}`);
   }
 
-  /** Returns once all that was recorded before the call would survive a reload or a power cut. */
+  /** Returns once all that was recorded before the call would survive a reload or a power cut. It throws after 20 seconds. */
   flush(): Promise<void> {
-    return this.#inTurn(() => this.#write());
+    const written = this.#inTurn(() => this.#write());
+    return unlessLate(written, FLUSH_MS, new Error("the rows are still waiting for their turn, and will be written then"));
   }
 
-  /** How often each thing has gone wrong in recording. **Never send it anywhere**: it follows from what the user saw. */
-  recordingErrors(): { message: string; count: number }[] {
-    return [...this.#errors].map(([message, count]) => ({ message, count }));
+  /** How often each thing has gone wrong in this tab. **Never send it anywhere**: it follows from what the user saw. */
+  recordingErrors(): RecordingError[] {
+    return [...this.#errors.values()].map((it) => ({ ...it }));
   }
 
   /** Says that the user has agreed. Until then Tally records and sends nothing. The choice lasts until the browser clears its storage. */
-  optIn(): Promise<void> {
-    return this.#callOnceWritten("optIn");
+  async optIn(): Promise<void> {
+    if (!(await this.#agree("optIn", ["all"]))) return;
+    this.#choice.abort();
+    this.#choice = new AbortController();
   }
 
-  /** Stops at once, in every tab, and wipes the rows, the tokens, the privacy meter and the history. If it throws, call it again. */
+  /** Stops at once, in every tab, and wipes the rows, the tokens, the privacy meter and the history. */
   optOut(): Promise<void> {
-    this.#withdraw();
-    return this.#inTurn(() => {
-      this.#queued -= this.#unwritten.splice(0).length;
-      this.#errors.clear();
-      return this.#core.call("optOut");
-    });
+    this.#withdrawals.make("all");
+    return this.#inTurn(async () => this.#errors.clear());
   }
 
   /** Whether the user has opted out, or has yet to opt in. */
@@ -104,11 +116,10 @@ export class Tally<S extends Schema> {
     return this.#call("isOptedOut");
   }
 
-  /** Says whether the domains of links may be reported. It is off at first, so ask the user. */
-  nameDomains(on: boolean): Promise<void> {
-    if (on) return this.#callOnceWritten({ nameDomains: true });
-    this.#withdraw();
-    return this.#call({ nameDomains: false });
+  /** Says whether the domains of links may be reported. It is off at first, so ask the user. Turning it off takes effect even if this throws. */
+  async nameDomains(on: boolean): Promise<void> {
+    if (!on) this.#withdrawals.make("domains");
+    await (on ? this.#agree("nameDomains", ["all", "domains"]) : this.#inTurn(() => this.#core.saveAll()));
   }
 
   /** The last 30 uploads, newest first, to show to the user. */
@@ -129,31 +140,36 @@ export class Tally<S extends Schema> {
   /** Does the daily work whenever it is due, until the page closes or `signal` aborts. Never start it because of a warning. */
   async keepWorking(run: Run & { onDailyWork?: (work: DailyWork) => void } = {}): Promise<void> {
     while (!run.signal?.aborted) {
+      const choice = this.#choice.signal;
       const work = await this.doDailyWork(run);
       queueMicrotask(() => run.onDailyWork?.(work));
-      await sleep(1000 * Math.max(work.secondsUntilNextRun, 1), run.signal);
+      await within([run.signal, choice], ({ signal }) => sleepLong(1000 * Math.max(work.secondsUntilNextRun, 1), signal));
     }
   }
 
-  /** Does the check-in or the fetch of tokens, if one is due. It never throws. */
-  doDailyWork(run: Run = {}): Promise<DailyWork> {
-    const work = this.#task<DailyWork>({ doDailyWork: { account: run.account && wellFormed(run.account.id) } }, run);
-    return work.catch((error) => ({ secondsUntilNextRun: SECONDS_AFTER_AN_ERROR, problem: `${error}` }));
+  /** Does the check-in and the fetch of tokens, as they are due. It never throws. */
+  async doDailyWork(run: Run = {}): Promise<DailyWork> {
+    try {
+      const ending = await this.#task<DailyWork>(() => ({ doDailyWork: { account: run.account && wellFormed(run.account.id) } }), run);
+      return "done" in ending ? ending.done : { secondsUntilNextRun: SECONDS_AFTER_A_STOP, problem: ending.ended.detail };
+    } catch (error) {
+      return { secondsUntilNextRun: SECONDS_AFTER_AN_ERROR, problem: `${error}` };
+    }
   }
 
   /** Checks in at once. */
   checkIn(signal?: AbortSignal): Promise<CheckIn> {
-    return this.#task("checkIn", { signal });
+    return this.#task<CheckIn>((hasWaited) => ({ checkIn: { hasWaited } }), { signal }).then(outcome);
   }
 
-  /** Fetches the tokens that are due at once. */
+  /** Fetches the tokens that are due at once, unless they can wait and the daily work has just checked in. */
   fetchTokens(account: Account, signal?: AbortSignal): Promise<CheckIn> {
-    return this.#task({ fetchTokens: { account: wellFormed(account.id) } }, { account, signal });
+    return this.#task<CheckIn>(() => ({ fetchTokens: { account: wellFormed(account.id) } }), { account, signal }).then(outcome);
   }
 
   /** For tests: has the next daily work check in. */
   testMakeCheckInDue(): Promise<void> {
-    return this.#call("testMakeCheckInDue");
+    return this.#tasks.hold(() => this.#call("testMakeCheckInDue"));
   }
 
   /** For tests: answers the jobs that are already running. **In a released app it would give them a second privacy budget.** */
@@ -161,47 +177,41 @@ export class Tally<S extends Schema> {
     return this.#call("testBackdateInstallation");
   }
 
-  /** It keeps its turn throughout, so no row is written between two of its requests. */
-  #task<T>(call: unknown, { account, signal }: Run): Promise<T> {
-    const stop = AbortSignal.any(signal ? [this.#consent.signal, signal] : [this.#consent.signal]);
-    return this.#inTurn(() => this.#exchange(call, new Visit(this.#core.addresses, stop, account?.credential)));
+  #task<T>(call: (hasWaited: boolean) => unknown, { account, signal }: Run): Promise<Ending<T>> {
+    return within([this.#consent.signal, signal], (stop) => {
+      const run = (hasWaited: boolean): Promise<Ending<T>> => {
+        this.#batch = undefined;
+        return new Task<T>(this.#core, stop, account?.credential).run(() => this.#core.call(call(hasWaited)));
+      };
+      return this.#tasks.hold(run, { stop: stop.signal, instead: { ended: STOPPED } });
+    });
   }
 
-  async #exchange<T>(call: unknown, visit: Visit): Promise<T> {
-    type Step = { requests: Request[] } | { done: T };
-    let step = await this.#core.call<Step>(call);
-    while ("requests" in step) {
-      const responses: Buffers = new Map();
-      visit.mayHaveLeft = false;
-      for (const [place, request] of step.requests.entries()) {
-        const body = await visit.send(request);
-        if (body) responses.set(`response-${place}`, body);
-        // The phone needs all of a front's answers, but keeps each token that comes.
-        else if (request.to === "front") break;
-      }
-      const resume = { mayHaveLeft: visit.mayHaveLeft, isStopped: visit.stop.aborted, failure: visit.failure };
-      step = await this.#core.call<Step>({ resume }, responses);
-    }
-    return step.done;
-  }
-
-  #withdraw(): void {
-    this.#tabs.postMessage(null);
-    this.#stopTasks();
-  }
-
-  #stopTasks(): void {
+  #hearOfWithdrawal(consent: Consent): void {
+    this.#withdrawn[consent]++;
+    // A page may turn domains off whenever it is opened.
+    if (consent === "domains" && !this.#namesDomains) return;
     this.#consent.abort();
     this.#consent = new AbortController();
+    if (consent === "all") this.#queued -= this.#unwritten.splice(0).length;
+  }
+
+  #hear({ dropped, namesDomains }: News): void {
+    this.#namesDomains = namesDomains;
+    if (dropped > 0) this.#countError("STORE_FULL", "the phone had no room for more rows, and dropped its oldest", dropped);
   }
 
   #call<T>(call: unknown): Promise<T> {
     return this.#inTurn(() => this.#core.call(call));
   }
 
-  /** What was recorded before the user agreed to something must be written under the old choice. */
-  #callOnceWritten(call: unknown): Promise<void> {
-    return this.#inTurn(() => this.#write().then(() => this.#core.call(call)));
+  /** What was recorded before must be written under the old choice. A later withdrawal of any of `consents` may have overtaken this. */
+  #agree(call: string, consents: Consent[]): Promise<boolean | null> {
+    const before = { ...this.#withdrawn };
+    return this.#inTurn(async () => {
+      await this.#write();
+      return consents.every((it) => this.#withdrawn[it] === before[it]) ? this.#core.call(call) : null;
+    });
   }
 
   #inTurn<T>(work: () => Promise<T>): Promise<T> {
@@ -211,7 +221,7 @@ export class Tally<S extends Schema> {
 
   #enqueue(row: unknown, room = MAX_QUEUED): void {
     if (this.#queued >= room) {
-      this.#countError(`${MAX_QUEUED} rows were waiting for the disk already`);
+      this.#countError("QUEUE_FULL", `${MAX_QUEUED} rows were waiting for the disk already`);
       return;
     }
     this.#queued++;
@@ -230,7 +240,7 @@ export class Tally<S extends Schema> {
     };
     this.#inTurn(write).catch((error) => {
       close();
-      this.#countError(`a write failed, and will be tried again: ${error}`);
+      this.#countError("WRITE_FAILED", `a write failed, and will be tried again: ${error}`);
       clearTimeout(this.#rewrite);
       this.#rewrite = setTimeout(() => this.#writeSoon([]), REWRITE_MS);
     });
@@ -238,16 +248,20 @@ export class Tally<S extends Schema> {
   }
 
   async #write(): Promise<void> {
-    const count = this.#unwritten.length;
+    const [rows, count] = [this.#unwritten, this.#unwritten.length];
     if (count === 0) return;
-    for (const refusal of await this.#core.call<string[]>({ record: this.#unwritten })) this.#countError(refusal);
-    this.#queued -= this.#unwritten.splice(0, count).length;
+    for (const refusal of await this.#core.call<string[]>({ record: rows })) this.#countError("REFUSED", refusal);
+    this.#queued -= rows.splice(0, count).length;
   }
 
-  #countError(message: string): void {
-    const key = this.#errors.has(message) || this.#errors.size < MAX_MESSAGES ? message : "errors with other messages";
-    this.#errors.set(key, (this.#errors.get(key) ?? 0) + 1);
+  #countError(kind: RecordingError["kind"], text: string, more = 1): void {
+    const message = this.#errors.has(kind + text) || this.#errors.size < MAX_MESSAGES ? text : "errors with other messages";
+    this.#errors.set(kind + message, { kind, message, count: (this.#errors.get(kind + message)?.count ?? 0) + more });
   }
+}
+
+function outcome(ending: Ending<CheckIn>): CheckIn {
+  return "done" in ending ? ending.done : ending.ended;
 }
 
 /** Replaces any unpaired surrogate, for which Rust would refuse the whole batch. */

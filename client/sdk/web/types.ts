@@ -22,6 +22,13 @@ export interface Options {
 
 export type Action = "trusted" | "blocked" | "reported";
 
+/** Something that went wrong in recording, and how often. docs/sdk.md says what became of the rows. */
+export interface RecordingError {
+  kind: "REFUSED" | "QUEUE_FULL" | "STORE_FULL" | "WRITE_FAILED";
+  message: string;
+  count: number;
+}
+
 /** How a check-in or a fetch of tokens ended. None of it depends on what was recorded. */
 export interface CheckIn {
   outcome: "done" | "retry" | "report";

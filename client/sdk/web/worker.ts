@@ -8,8 +8,13 @@ export interface Question {
   input: string;
   buffers: Buffers;
 }
+export interface News {
+  /** How many more rows have made way for newer ones. */
+  dropped: number;
+  namesDomains: boolean;
+}
 export interface Answer {
-  output: { value?: unknown; error?: string };
+  output: { value: unknown; news: News } | { error: string };
   written: Writes;
 }
 type Exports = Record<Question["entry"], () => void> & { memory: WebAssembly.Memory };

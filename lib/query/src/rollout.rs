@@ -106,7 +106,7 @@ pub fn jobs(
         ..aim.clone()
     };
     jobs.push(sizes.calibrated()?);
-    let mut jobs = Vec::from_iter(jobs.into_iter().map(|it| by_arm(it, stage, &aim, schema)));
+    let mut jobs = Vec::from_iter(jobs.into_iter().map(|it| by_arm(it, request, &aim, schema)));
     let last = jobs.len() - 1;
     jobs[last] = for_stage(&jobs[last], stage.percent, aim.slots.start)?;
     Ok(jobs)
@@ -157,8 +157,11 @@ fn rates_of(job: &Job) -> Result<Vec<String>, RolloutError> {
 }
 
 /// All rows of `job` are counted in one cohort, and the phone puts its arm in that one's place.
-fn by_arm(job: Job, Stage { candidate, .. }: Stage, aim: &Job, schema: &Schema) -> Job {
-    let question = job.question.parse::<Question>().expect("it has just been compiled");
+fn by_arm(job: Job, request: &Request<'_>, aim: &Job, schema: &Schema) -> Job {
+    let candidate = request.stage.candidate;
+    let mut question = job.question.parse::<Question>().expect("it has just been compiled");
+    // An app that passes over the candidate would run one model in both arms.
+    question.needs.extend(schema.need_for_model(request.model));
     // Earlier SDKs skip it anyway, so it need take none of their room.
     let question = Question { least_edition: Some(3), ..question };
     let question = question.selecting(ARM, Expr::Value(Value::Name(ARMS[0].into())));

@@ -60,6 +60,26 @@ fn an_app_without_models_is_in_neither_arm() {
 }
 
 #[test]
+fn an_app_whose_schema_cannot_hold_the_candidates_version_is_in_neither_arm() {
+    let mut world = World::new([]);
+    world.begin_rollout(99);
+    let open = |world: &World, last: u32, storage| {
+        let schema =
+            format!(r#"column = [{{ name = "model_version", of = "phone", from = 1, to = {last} }}]"#);
+        Phone::open(world.config().with_schema(schema.parse().unwrap()), storage).unwrap()
+    };
+    // It is updated, and then rolled back.
+    let mut storage = MemoryStorage::default();
+    for last in [1, 2, 1] {
+        let mut phone = open(&world, last, storage);
+        let takes_part = world.collect(&mut phone).iter().any(|section| !section.is_empty());
+        assert_eq!([takes_part, phone.candidate().is_some()], [last == 2; 2], "with versions up to {last}");
+        storage = phone.into_storage();
+        world.pass(24);
+    }
+}
+
+#[test]
 fn the_arms_differ_only_inside_the_sealed_record() {
     let mut world = World::new([]);
     world.begin_rollout(50);

@@ -596,7 +596,7 @@ fn a_session_that_has_lasted_too_long_makes_no_more_requests() {
     let tally = handset.open();
     let session = tally.session().unwrap();
     session.use_up_patience();
-    let ended = tally.upload(&session, |_| false);
+    let ended = crate::app::block_on(crate::tasks::check_in(&session, std::time::Duration::ZERO));
     assert_eq!(ended.detail, "the front did not answer (the server is too slow)");
 }
 

@@ -8,9 +8,11 @@ use std::{
 use protocol::RunLength;
 
 use crate::{
-    DailyWork, Https,
-    daily_work::Run,
+    DailyWork,
+    app::block_on,
+    device::Device,
     limit::Limit,
+    run::Run,
     schedule::{DAY, now, set_clock},
     test_app::{is_fetch, open},
     timetable::Timetable,
@@ -31,14 +33,10 @@ fn lone_runs<const N: usize>(
 
     *servers.1.lock().unwrap() = Arc::new(gate);
     std::array::from_fn(|_| {
-        tally
-            .change_timetable(&tally.session().unwrap(), |it| *it = Timetable::new(now() - 7 * DAY, false))
-            .unwrap();
-        let (mut work, spare) = (DailyWork::default(), Duration::from_secs(spare_seconds));
-        let (issuer, limit): (Arc<dyn Https>, _) = (servers.clone(), &Limit::default());
-        let run = Run { issuer: Some(&issuer), always_update_model: false, spare, limit };
-        tally.do_due_tasks(run, &mut work).unwrap();
-        work
+        let mut session = tally.session().unwrap();
+        session.change_timetable(|it| *it = Timetable::new(now() - 7 * DAY, false)).unwrap();
+        session.issuer = Some(servers.clone());
+        block_on(Run { always_update_model: false, spare: Duration::from_secs(spare_seconds) }.on(&session))
     })
 }
 
@@ -100,8 +98,7 @@ fn a_fetch_leaves_in_time_for_the_deadline_and_is_spread_over_what_that_allows()
     let latest = |spare, deadline: Option<u64>| {
         let (spare, limit) =
             (Duration::from_secs(spare), &Limit::new(deadline.map(Duration::from_secs), None));
-        let run = Run { issuer: None, always_update_model: false, spare, limit };
-        (0..1000).map(|_| super::draw_delay(run)).max().unwrap().as_secs_f64()
+        (0..1000).map(|_| super::draw_delay(spare, limit.time_left())).max().unwrap().as_secs_f64()
     };
     for (spare, deadline, most) in [(20, 24, 18.0), (300, 30, 24.0), (20, 4, 1.0), (20, 0, 0.0)] {
         assert!(latest(spare, Some(deadline)) <= most, "{spare} spare seconds of {deadline}");

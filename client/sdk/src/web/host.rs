@@ -68,17 +68,16 @@ extern "C" fn tally_open() {
 
 #[unsafe(no_mangle)]
 extern "C" fn tally_call() {
-    let response = |place| read(&format!("response-{place}")).map(Into::into);
-    serve(|call| {
-        BROWSER.with_borrow_mut(|it| it.as_mut().expect("it is opened first").answer(call, response))
-    });
+    serve(|call| BROWSER.with_borrow_mut(|it| it.as_mut().expect("it is opened first").answer(call)));
 }
 
 /// From the buffer `input` to the buffer `output`, both in JSON.
 fn serve<T: DeserializeOwned>(answer: impl FnOnce(T) -> Result<Json, crate::TallyError>) {
     let input = serde_json::from_slice(&read("input").unwrap_or_default()).map_err(|why| why.to_string());
     let output = match input.and_then(|input| answer(input).map_err(|why| why.to_string())) {
-        Ok(value) => json!({ "value": value }),
+        Ok(value) => {
+            json!({ "value": value, "news": BROWSER.with_borrow_mut(|it| it.as_mut().map(Browser::news)) })
+        }
         Err(why) => json!({ "error": why }),
     };
     write("output", output.to_string().as_bytes());
