@@ -11,6 +11,8 @@ export class Lock {
   readonly #tabs: BroadcastChannel;
   /** The end of this tab's last turn. */
   #last: Promise<unknown> = Promise.resolve();
+  /** How many of its turns have not ended. */
+  #unended = 0;
   #isHeld = false;
   #missed = 0;
 
@@ -24,7 +26,7 @@ export class Lock {
 
   /** Does `work` after all that this tab asked for earlier, and tells it whether it had to wait. At `stop` it does `instead`, unless `work` has begun. */
   hold<T>(work: (hasWaited: boolean) => Promise<T>, unless?: { stop: AbortSignal; instead: T }): Promise<T> {
-    const [earlier, wasHeld] = [this.#last, this.#isHeld];
+    const [earlier, isQueued] = [this.#last, this.#unended++ > 0];
     const turn = within([unless?.stop], async (waiting) => {
       await Promise.race([earlier, aborted(waiting.signal)]);
       const free = waiting.signal.aborted ? undefined : await this.#take({ ifAvailable: true });
@@ -32,12 +34,12 @@ export class Lock {
       if (!release) return unless?.instead as T;
       this.#isHeld = true;
       try {
-        return await work(wasHeld || !free);
+        return await work(isQueued || !free);
       } finally {
         this.#isHeld = false;
         release();
       }
-    });
+    }).finally(() => this.#unended--);
     this.#last = Promise.allSettled([earlier, turn]).then(() => {});
     return turn;
   }
