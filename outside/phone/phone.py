@@ -210,7 +210,7 @@ class Phone:
         key = job_id, steps.release_of(job, verified.slot)
         before = self.progress.get(key, steps.Progress())
         self.advanced[key] = steps.advance(before, question["steps"], rows)
-        return steps.rows_between(before, self.advanced[key], self.columns)
+        return steps.rows_between(before, self.advanced[key])
 
     def warnings_to_count(self) -> list[dict[str, str | int]]:
         return [warning for _, warnings, _ in self.held for warning in warnings] + self.warnings

@@ -13,6 +13,7 @@ MOST_STEPS = 8
 class Progress(NamedTuple):
     taken: int = 0
     day: int = 0
+    first_row: Row | None = None
 
 
 def advance(progress: Progress, steps: list[dict[str, Any]], rows: Iterable[tuple[str, int, Row]]) -> Progress:
@@ -22,7 +23,7 @@ def advance(progress: Progress, steps: list[dict[str, Any]], rows: Iterable[tupl
             is_too_soon = step["new_day"] and progress.taken > 0 and day <= progress.day
             passes = table == step["from"] and step["where"](row, 0)
             if isinstance(passes, int) and passes and not is_too_soon:
-                progress = Progress(progress.taken + 1, day)
+                progress = Progress(progress.taken + 1, day, progress.first_row if progress.taken else row)
     return progress
 
 
@@ -31,5 +32,5 @@ def release_of(job: SimpleNamespace, slot: int) -> int:
     return int((slot - job.slots.start) // job.releases[0].length)
 
 
-def rows_between(before: Progress, after: Progress, columns: Row) -> list[Row]:
-    return [columns | {"step": number} for number in range(before.taken + 1, after.taken + 1)]
+def rows_between(before: Progress, after: Progress) -> list[Row]:
+    return [(after.first_row or {}) | {"step": number} for number in range(before.taken + 1, after.taken + 1)]

@@ -187,7 +187,7 @@ def test_each_uploads_rows_take_its_steps(vector):
     question, before = questions.read(json.dumps({"from": steps.TABLE, "steps": vector["steps"]})), steps.Progress()
     for upload in vector["uploads"]:
         after = steps.advance(before, question["steps"], upload["rows"])
-        assert [row["step"] for row in steps.rows_between(before, after, {})] == upload["taken"]
+        assert [row["step"] for row in steps.rows_between(before, after)] == upload["taken"]
         before = after
 
 

@@ -37,7 +37,7 @@ pub(crate) struct Answered<'a> {
     pub question: &'a Question,
     pub cursor: Cursor,
     pub reads_domains: bool,
-    pub least_schema: u32,
+    pub least_schema: u64,
     /// The columns that it reads, and that every row of the app's present schema has.
     pub required: Vec<String>,
     /// A test job without noise has none.
@@ -144,7 +144,7 @@ fn check_needs(job: &CheckedJob, question: &Question, config: &Config, state: &S
 }
 
 /// The least size of a schema whose rows the job may count.
-fn least_schema(job: &CheckedJob, question: &Question, config: &Config, state: &State) -> u32 {
+fn least_schema(job: &CheckedJob, question: &Question, config: &Config, state: &State) -> u64 {
     let Some(schema) = config.schema() else { return 0 };
     let too_old = state.outlines.iter().filter(|outline| !outline.can_answer(job, question, schema));
     too_old.map(|outline| outline.size.saturating_add(1)).max().unwrap_or(0)

@@ -106,5 +106,5 @@ impl From<State2> for State {
     }
 }
 
-/// Format 3 lacks so many of the state's last fields, and format 4 some of those. Each has a zero byte for its default.
-pub(crate) const FIELDS_SINCE_FORMAT_3: usize = 6;
+/// Format 3 lacks so many of the state's last fields, and formats 4 and 5 some of those. Each has a zero byte for its default.
+pub(crate) const FIELDS_SINCE_FORMAT_3: usize = 7;

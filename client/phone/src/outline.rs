@@ -12,7 +12,7 @@ use crate::{Column, Schema, Subject, Values};
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Outline {
     /// The schema's [size](Schema::size).
-    pub size: u32,
+    pub size: u64,
     /// Each table's columns, with the numbers of their first and last values.
     columns: Vec<(String, String, (i64, i64))>,
 }
@@ -32,7 +32,12 @@ impl Outline {
                 schema.columns(table).map(|it| (table.to_owned(), it.name.clone(), it.values.ends())),
             );
         }
-        Self { size: schema.size().try_into().unwrap_or(u32::MAX), columns }
+        Self { size: schema.size().unsigned_abs(), columns }
+    }
+
+    /// Whether this is `whole` as format 5 kept it, which had no size beyond 32 bits.
+    pub fn is_cut_from(&self, whole: &Self) -> bool {
+        self.size == u64::from(u32::MAX) && self.columns == whole.columns
     }
 
     /// Whether it has all that the job reads. `schema` is its own or a later one, which numbers the values alike.

@@ -51,11 +51,11 @@ pub(crate) struct Rows {
     uploads: Vec<Slot>,
     pub coverage: Coverage,
     /// The [size](crate::Schema::size) of the schema that new rows are recorded by, or 0 if there is none.
-    schema: u32,
+    schema: u64,
     /// The least that this has been in the time that some job has yet to count.
-    counted_schema: u32,
+    counted_schema: u64,
     /// The same, if the pending upload counts.
-    sealed_schema: u32,
+    sealed_schema: u64,
     /// How many events have made way that were only in the pending upload.
     dropped_if_carried: u64,
     /// How many events have made way since the phone was opened, before every job had counted them.
@@ -79,7 +79,7 @@ pub(crate) struct Row {
     /// The first of [`Rows::uploads`] that held it.
     first_upload: Option<Slot>,
     /// As [`Rows::schema`] was when it was recorded.
-    pub schema: u32,
+    pub schema: u64,
     /// What each of [`Cursor::SETTLED`] has counted it with, in uploads that have ended, oldest first. No two
     /// are the same. Format 3 kept an `Option`, which is encoded as a list is.
     told: [Vec<Reaction>; 2],
@@ -190,12 +190,19 @@ impl Rows {
     }
 
     /// Later rows are recorded by the schema of this `size`. So, for all that is known, were any that have none.
-    pub fn set_schema(&mut self, size: u32) {
+    pub fn set_schema(&mut self, size: u64) {
         self.schema = size;
         for least in [&mut self.counted_schema, &mut self.sealed_schema] {
             *least = if *least == 0 { size } else { size.min(*least) };
         }
         self.rows.iter_mut().filter(|row| row.schema == 0).for_each(|row| row.schema = size);
+    }
+
+    /// The schema that was taken to have the size `old` has this `size`.
+    pub fn resize_schema(&mut self, old: u64, size: u64) {
+        let of_rows = self.rows.iter_mut().map(|row| &mut row.schema);
+        let all = of_rows.chain([&mut self.schema, &mut self.counted_schema, &mut self.sealed_schema]);
+        all.filter(|it| **it == old).for_each(|it| *it = size);
     }
 
     /// Notes what the user did, in order, about each warning that is still held. It is one pass for all of them, since a search
@@ -260,12 +267,12 @@ impl Rows {
     }
 
     /// The size of the smallest schema that was in use in that time, or that any of those rows was recorded by.
-    pub fn least_schema(&self) -> u32 {
+    pub fn least_schema(&self) -> u64 {
         self.rows
             .iter()
             .filter(|row| row.waiting != 0)
             .map(|row| row.schema)
-            .fold(self.counted_schema, u32::min)
+            .fold(self.counted_schema, u64::min)
     }
 
     /// The last day on which anything shows that the app ran.

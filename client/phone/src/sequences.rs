@@ -4,16 +4,23 @@
 //! So a phone is in no release twice. Privacy does not rest on that, since the meter prices whatever is sent.
 
 use protocol::{Hash, Slot};
-use question::{Progress, Reached};
+use question::{Progress, Reached, Row};
 use serde::{Deserialize, Serialize};
 
-use crate::{Columns, Cutoff, agenda::Answered, tables::Tables};
+use crate::{Columns, Cutoff, agenda::Answered, padding::encoded_len, tables::Tables};
 
 /// It bounds their share of the state file, at 21 bytes each. A further job is told nothing until a release ends.
 const MAX_SEQUENCES: usize = 256;
+/// Likewise for each [origin](Sequences::origins). A larger one is not kept, so a later step takes the columns of its own row.
+const MAX_ORIGIN_BYTES: usize = 128;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Sequences(Vec<Sequence>);
+pub(crate) struct Sequences {
+    all: Vec<Sequence>,
+    /// The phone's columns that a job reads, as they were in the row that took its first step. The later steps of that release
+    /// keep them, so that a funnel stays in one cohort. Format 5 had none.
+    origins: Vec<(ShortId, Columns)>,
+}
 
 /// One job's, in a release in which the phone has taken a step.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -33,7 +40,9 @@ type ShortId = [u8; 8];
 impl Sequences {
     /// Those that go on into `slot`, so that the phone keeps no trace of an earlier release.
     pub fn open_in(&self, slot: Slot) -> Self {
-        Self(self.0.iter().copied().filter(|it| slot < it.ends).collect())
+        let mut open = self.clone();
+        open.retain(|it| slot < it.ends);
+        open
     }
 
     /// Takes the steps of `item` for an upload in `slot`, and returns the job's rows.
@@ -43,11 +52,13 @@ impl Sequences {
         slot: Slot,
         tables: &Tables<'a>,
         cutoff: &Cutoff<'_>,
-    ) -> Vec<Reached<&'a Columns>> {
+    ) -> Vec<Reached<Columns>> {
         let job = short(&item.job.id());
-        let place = self.0.iter().position(|it| it.job == job);
-        let counted = place.map_or_else(Progress::default, |place| self.0[place].counted);
+        let place = self.all.iter().position(|it| it.job == job);
+        let counted = place.map_or_else(Progress::default, |place| self.all[place].counted);
         let (steps, mut sealed, mut first) = (&item.question.steps, counted, 0);
+        let kept = self.origins.iter().find(|it| it.0 == job).map(|it| &it.1);
+        let (is_kept, mut origin) = (kept.is_some(), kept.cloned());
         // Each step looks only at its own table, so that the job's effort bounds the time, however many tables the app has.
         while let Some(next) = sealed.next(steps) {
             let (before, rows) = (sealed, tables.rows_from(item, &next.from, first));
@@ -56,14 +67,19 @@ impl Sequences {
                 sealed != before
             });
             let Some(row) = taking else { break };
+            origin.get_or_insert_with(|| columns_for(item, row));
             first = row.place() + 1;
         }
         match place {
-            Some(place) => self.0[place].sealed = sealed,
-            None if sealed == counted || self.0.len() >= MAX_SEQUENCES => return Vec::new(),
-            None => self.0.push(Sequence { job, ends: end_of_release(item, slot), counted, sealed }),
+            Some(place) => self.all[place].sealed = sealed,
+            None if sealed == counted || self.all.len() >= MAX_SEQUENCES => return Vec::new(),
+            None => self.all.push(Sequence { job, ends: end_of_release(item, slot), counted, sealed }),
         }
-        sealed.since(counted, tables.phone)
+        let Some(origin) = origin else { return Vec::new() };
+        if !is_kept && sealed.next(steps).is_some() && encoded_len(&origin) <= MAX_ORIGIN_BYTES {
+            self.origins.push((job, origin.clone()));
+        }
+        sealed.since(counted, origin)
     }
 
     /// The pending upload tells these `jobs` nothing after all, so later rows may take their steps.
@@ -78,13 +94,24 @@ impl Sequences {
 
     /// The pending upload has counted, or may have.
     pub fn keep_sealed(&mut self) {
-        self.0.iter_mut().for_each(|it| it.counted = it.sealed);
+        self.all.iter_mut().for_each(|it| it.counted = it.sealed);
     }
 
     fn give_back(&mut self, is_meant: impl Fn(&ShortId) -> bool) {
-        self.0.iter_mut().filter(|it| is_meant(&it.job)).for_each(|it| it.sealed = it.counted);
-        self.0.retain(|it| it.sealed != Progress::default());
+        self.all.iter_mut().filter(|it| is_meant(&it.job)).for_each(|it| it.sealed = it.counted);
+        self.retain(|it| it.sealed != Progress::default());
     }
+
+    fn retain(&mut self, is_kept: impl Fn(&Sequence) -> bool) {
+        self.all.retain(is_kept);
+        self.origins.retain(|(job, _)| self.all.iter().any(|it| it.job == *job));
+    }
+}
+
+/// Those of the phone's columns in `row` that the job's own rows have. An event holds them as they were when it happened.
+fn columns_for(item: &Answered<'_>, row: impl Row) -> Columns {
+    let names = item.question.sources(item.job).swap_remove(0).columns;
+    names.into_iter().filter_map(|name| Some((name, row.get(name)?.clone()))).collect()
 }
 
 fn short(job: &Hash) -> ShortId {

@@ -181,6 +181,9 @@ impl State {
     /// Notes the app's schema. Returns whether it had another before.
     pub fn adopt_schema(&mut self, config: &Config) -> bool {
         let Some(outline) = config.schema().map(Outline::of) else { return false };
+        if let Some(last) = self.outlines.last_mut().filter(|it| it.is_cut_from(&outline)) {
+            self.rows.resize_schema(mem::replace(&mut last.size, outline.size), outline.size);
+        }
         let is_update = self.outlines.last().is_some_and(|last| last.size != outline.size);
         if is_update {
             self.old_apps_day = self.rows.last_day_run();

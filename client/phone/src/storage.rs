@@ -137,7 +137,7 @@ impl File {
     /// The checksum leaves it out, so a reader goes by the body alone: **no format's body may decode as an earlier one's**.
     pub(crate) fn format(self) -> u8 {
         match self {
-            Self::State => 5,
+            Self::State => 6,
             Self::Secret => 3,
             Self::Entries => 2,
             _ => 1,

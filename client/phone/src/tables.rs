@@ -21,10 +21,8 @@ static ONE: Value = Value::Integer(1);
 pub(crate) struct Tables<'a> {
     /// Each table's rows for each cursor, oldest first.
     rows: BTreeMap<(Cursor, &'a str), Vec<Row<'a>>>,
-    /// The columns that describe the phone.
-    pub phone: &'a Columns,
     /// The size of the smallest schema of which the state has an outline.
-    least_outlined: u32,
+    least_outlined: u64,
 }
 
 /// One thing that a job may count.
@@ -93,7 +91,7 @@ impl<'a> Tables<'a> {
                 .insert((cursor, CHECK_INS), vec![Row::CheckIn { columns: &state.columns, seen, coverage }]);
         }
         let least_outlined = state.outlines.first().map_or(0, |it| it.size);
-        Self { rows: tables, phone: &state.columns, least_outlined }
+        Self { rows: tables, least_outlined }
     }
 
     /// Without the rows of apps that would have skipped the job. Where no outline says so, only the row itself can.
@@ -133,18 +131,20 @@ impl Row<'_> {
 }
 
 /// An upload that is partly an older app's, for any job, gives the size of that app's schema.
-fn coverage_columns(covered: &Covered<'_>, earlier_schema: u32, config: &Config) -> BTreeMap<String, Value> {
+fn coverage_columns(covered: &Covered<'_>, earlier_schema: u64, config: &Config) -> BTreeMap<String, Value> {
     let days = (1..=MAX_DAYS_AGO).flat_map(|days| [(days, false), (days, true)]);
     let columns = days
         .map(|(days, awaits)| (day_column(days, awaits), covered.carries(days, awaits).into()))
         .chain([(HOURS_COVERED.into(), covered.hours().into())])
-        .chain(config.schema().map(|schema| (SCHEMA_SIZE.into(), schema.size().min(earlier_schema.into()))))
+        .chain(config.schema().map(|schema| {
+            (SCHEMA_SIZE.into(), schema.size().min(earlier_schema.try_into().unwrap_or(i64::MAX)))
+        }))
         .filter(|(name, _)| config.fills_in(name))
         .map(|(name, number)| (name, Value::Integer(number)));
     map_of(columns)
 }
 
-impl question::Row for &Columns {
+impl question::Row for Columns {
     fn get(&self, column: &str) -> Option<&Value> {
         Columns::get(self, column)
     }

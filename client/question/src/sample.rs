@@ -43,6 +43,11 @@ impl Sample {
         !self.is_narrow(counter) && !self.is_mean(counter) && !self.is_cut(counter)
     }
 
+    /// Whether each count is sent once, under a cap whose cut is measured.
+    pub fn is_only_wide(&self) -> bool {
+        self.cut.is_some() && self.narrow.is_empty() && self.mean.is_empty()
+    }
+
     /// Whether `counter` is one of the mean ones.
     pub fn is_mean(&self, counter: &Counter) -> bool {
         self.mean.contains(&counter.name)

@@ -12,7 +12,7 @@ use crate::{Expr, Row, Value};
 
 /// The table with a row for each step that a phone takes. No schema can declare this name.
 pub const STEPS: &str = "(steps)";
-/// Its column that numbers the step, from 1. Its others are the phone's.
+/// Its column that numbers the step, from 1. Its others are the phone's, as they were at the release's first step.
 pub const STEP: &str = "step";
 /// A phone takes no more, however many a question lists.
 pub const MAX_STEPS: usize = 8;

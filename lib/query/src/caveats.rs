@@ -13,6 +13,8 @@ use crate::{
     late,
     noise::can_run_out,
     numbers::needs_all_uploads,
+    sampling::cuts_unevenly,
+    steps::is_off_midnight,
     unlisted::lacks_values,
 };
 
@@ -28,6 +30,10 @@ const IN_EVERY_APP: [&str; 3] = [HOURS_AGO, "warnings_seen", phone::WARNINGS_REC
 pub enum Caveat {
     /// The job's bounds cut off an amount that nothing measures.
     Bounded,
+    /// They cut each part of a rate, an average, a percentile or a difference by itself.
+    UnevenBounds,
+    /// The job counts phones or their steps in releases that do not begin at midnight.
+    OffMidnight,
     /// The job's arithmetic or clauses use `uploads`, which lacks the phones that add to none of its counts.
     PartialUploads,
     /// Notably many check-ins did not answer. The numbers are of those that did, and counts' upper ends allow for the rest.
@@ -106,6 +112,8 @@ impl Caveat {
         };
         let misses_actions = question.as_ref().is_some_and(|it| late::misses_actions(job, it));
         let inflates_uploads = question.as_ref().is_some_and(|it| late::inflates_uploads(job, it, &notes));
+        let is_uneven = question.as_ref().is_some_and(|it| cuts_unevenly(it, &notes));
+        let is_off_midnight = question.as_ref().is_some_and(|it| is_off_midnight(job, it));
         let has_partial_uploads = question.is_some_and(|it| {
             let has_one_cohort = notes.one_cohort || it.from == CHECK_INS;
             needs_all_uploads(&notes.derived, notes.having.as_ref(), &notes.order, has_one_cohort)
@@ -114,6 +122,8 @@ impl Caveat {
         is_bounded
             .then_some(Self::Bounded)
             .into_iter()
+            .chain(is_uneven.then_some(Self::UnevenBounds))
+            .chain(is_off_midnight.then_some(Self::OffMidnight))
             .chain(has_partial_uploads.then_some(Self::PartialUploads))
             .chain(can_run_out(job).then_some(Self::MayHoldBack))
             .chain(Self::depends_on_apps(job).then_some(Self::OlderApps))
@@ -138,7 +148,10 @@ impl Caveat {
             _ if question.has_steps() => counter.cap < crate::steps::cap(&question, counter, &notes),
             true => {
                 notes.pairs.iter().all(|pair| pair.wide != column)
-                    && question.sample.as_ref().is_none_or(|it| !it.is_cut(counter) && !it.is_mean(counter))
+                    && question
+                        .sample
+                        .as_ref()
+                        .is_none_or(|it| !it.is_only_wide() && !it.is_cut(counter) && !it.is_mean(counter))
             }
             false => {
                 let most = u64::from(counter.cap).saturating_mul(question.unit_of(counter));
@@ -146,6 +159,19 @@ impl Caveat {
             }
         };
         [uploads].into_iter().chain((1..).zip(&job.counters).map(is_cut)).collect()
+    }
+
+    /// For each column of `job`, whether its [late actions](Self::LateActions) or its [hours](Self::OffMidnight) make it only a lower bound.
+    pub fn short_columns(job: &Job) -> Vec<bool> {
+        let Ok(question) = job.question.parse::<Question>() else { return vec![false; job.columns()] };
+        // With more steps, the phones that upload twice can make up for those that do not upload.
+        let lacks_phones = is_off_midnight(job, &question) && question.steps.len() == 1;
+        [false].into_iter().chain(late::short_counters(job, &question)).map(|it| it || lacks_phones).collect()
+    }
+
+    /// Whether `job` was made in a form that may give wrong numbers, so that its SQL would now give another or be refused.
+    pub fn must_replace(job: &Job) -> bool {
+        Self::of(job).iter().any(|it| matches!(it, Self::UnevenBounds | Self::OffMidnight))
     }
 
     /// Whether any count of `job` is free of its bounds, and so is whole unless phones are missing from it.
@@ -231,6 +257,12 @@ impl Caveat {
             Self::Bounded => "Bounded: what a phone saw beyond this job's bounds is left out, and nothing measures how \
                               much. So its counts are lower bounds, and its other numbers are of what phones sent."
                 .into(),
+            Self::UnevenBounds => "Uneven bounds: this job cuts each count by itself, so its rates, averages, percentiles and \
+                                   differences may be far too low or too high. Amend the job, with the same SQL."
+                .into(),
+            Self::OffMidnight => "Off midnight: a phone uploads once in each UTC day, so this job's releases lack a day of up to a \
+                                  quarter of the phones, and have a day more of as many. Replace it with one that starts at midnight."
+                .into(),
             Self::PartialUploads => "Partial uploads: this job's uploads lacks the phones that add to none of its counts, \
                                      so its arithmetic and clauses on uploads are not about all phones. Replace the job."
                 .into(),
@@ -291,13 +323,13 @@ impl Caveat {
             Self::MayBeMiscompiled => {
                 "May be miscompiled: the compiler that made this job misread chains such as 3 < x < 7, numbers as \
                  tests, and columns in double quotes. An earlier one also misread BETWEEN with an end that can be NULL, \
-                 backslashes in strings, NUMERIC, COALESCE on aggregates, and the order of fractions in a CASE. If its \
-                 SQL has one of those, its numbers may be wrong. Replace the job."
+                 backslashes in strings, NUMERIC, COALESCE on aggregates, and the order of fractions in a CASE. Per \
+                 phone, n * a / b is by rows. If its SQL has one of those, its numbers may be wrong. Replace the job."
                     .into()
             }
-            Self::LateActions => "Late actions: what a user does over three hours after a warning is left out, if it would \
-                                  lower one of this job's counts or move the warning to another cohort. Counts of was_reported \
-                                  and was_blocked take such actions in."
+            Self::LateActions => "Late actions: this job leaves out some of what users do over three hours after a warning. A \
+                                  count that this can only lower says \"at least\". To have all such actions, count was_reported \
+                                  or was_blocked by rows, in a job that does not read action."
                 .into(),
             Self::InflatedUploads => "Inflated uploads: a phone counts in uploads again when its user acts late, so this job's \
                                       arithmetic on uploads is wrong. Replace the job."
@@ -327,6 +359,8 @@ impl fmt::Display for Caveat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Bounded => f.write_str("bounded"),
+            Self::UnevenBounds => f.write_str("uneven_bounds"),
+            Self::OffMidnight => f.write_str("off_midnight"),
             Self::PartialUploads => f.write_str("partial_uploads"),
             Self::OlderSdks => f.write_str("older_sdks"),
             Self::Partial => f.write_str("partial"),

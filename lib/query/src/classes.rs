@@ -9,7 +9,7 @@ use question::{Classes, Expr, Formula, Value};
 
 use crate::{Interval, Total, Z_95, estimate::crossing, expression::between};
 
-/// A bucket is at most this part of its distance from the least value...
+/// A bucket is at most this part of its distance from the value that is nearest to zero...
 const PART_OF_VALUE: u64 = 11;
 /// ...and this part of the whole range.
 const PART_OF_RANGE: u64 = 16;
@@ -37,12 +37,25 @@ struct Class {
 
 impl Ranking {
     /// Of a `value` that has these `ends`, with so many `buckets` in a class. The outer buckets take all that lies beyond.
-    pub fn of(value: &Expr, ends @ (least, most): (i64, i64), buckets: usize) -> Self {
-        let span = most.abs_diff(least) + 1;
-        let next = |at: &u64| {
-            (*at < span).then(|| span.min(at + (at / PART_OF_VALUE).clamp(1, span.div_ceil(PART_OF_RANGE))))
+    /// Unless it `widens_from_zero` both ways, it does so from the least value, as earlier compilers did.
+    pub fn of(
+        value: &Expr,
+        ends @ (least, most): (i64, i64),
+        buckets: usize,
+        widens_from_zero: bool,
+    ) -> Self {
+        let widest = (most.abs_diff(least) + 1).div_ceil(PART_OF_RANGE);
+        // The distances at which the buckets of one side begin, and then its `span`.
+        let side = |span: u64| {
+            let next =
+                move |at: &u64| (*at < span).then(|| span.min(at + (at / PART_OF_VALUE).clamp(1, widest)));
+            successors(Some(0), next)
         };
-        let edges = Vec::from_iter(successors(Some(0), next).map(|at| least.saturating_add_unsigned(at)));
+        let origin = if widens_from_zero { 0.clamp(least, most) } else { least };
+        let mut edges =
+            Vec::from_iter(side(origin.abs_diff(least)).map(|at| origin.saturating_sub_unsigned(at)));
+        edges.reverse();
+        edges.extend(side(most.abs_diff(origin) + 1).skip(1).map(|at| origin.saturating_add_unsigned(at)));
         let (last, firsts) = (edges.len() - 1, (0..edges.len() - 1).step_by(buckets));
         let within = |from: usize, to: usize| {
             between(value, ends, (from > 0).then(|| edges[from]), (to < last).then(|| edges[to] - 1))

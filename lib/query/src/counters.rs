@@ -37,6 +37,10 @@ pub(crate) struct Forms {
     /// Whether its percentiles may be in classes, if those are finer and change the meaning of nothing else.
     pub may_have_classes: bool,
     pub is_of_events: bool,
+    /// Whether percentiles by rows leave a counter to measure what the caps cut.
+    pub keeps_room_for_cut: bool,
+    /// See [`Ranking::of`].
+    pub widens_from_zero: bool,
 }
 
 impl Counters {
@@ -71,7 +75,8 @@ impl Counters {
             }
         }
         // Histograms share whatever counters are left.
-        let room = MAX_COUNTERS.saturating_sub(counters.counts.len()) / histograms.len().max(1);
+        let left = MAX_COUNTERS.saturating_sub(counters.counts.len());
+        let room = left.saturating_sub(forms.keeps_room_for_cut.into()) / histograms.len().max(1);
         let wide = counters.wide(aggregates);
         if let [histogram] = histograms[..] {
             let has_ratio = aggregates.iter().any(|it| matches!(it.aggregate, Aggregate::Ratio { .. }));
@@ -80,9 +85,9 @@ impl Counters {
             let is_wanted = forms.has_means || !stays_by_rows;
             // `uploads` counts a whole class, so its last bucket needs no counter.
             let further = further_counters(&counters.counts, if forms.is_of_events { wide } else { 0 });
-            let buckets = (room + 1).saturating_sub(further);
+            let buckets = (left + 1).saturating_sub(further);
             if forms.may_have_classes && is_wanted && buckets >= Classes::FEWEST_BUCKETS {
-                counters.ranking = histogram.in_classes(buckets);
+                counters.ranking = histogram.in_classes(buckets, forms.widens_from_zero);
             }
         }
         if counters.ranking.is_some() && !counters.counts.iter().any(|(_, it)| it.is_plain()) {
@@ -213,12 +218,12 @@ impl Counters {
 
 impl Histogram {
     /// With so many `buckets` in each, unless that would make the question too long.
-    fn in_classes(&self, buckets: usize) -> Option<Ranking> {
+    fn in_classes(&self, buckets: usize, widens_from_zero: bool) -> Option<Ranking> {
         let bytes = |expr: &Expr| Question::of("").filtered(expr.clone()).text().len();
         let ranking = (bytes(&self.of) < MAX_CLASSES_BYTES / buckets)
-            .then(|| Ranking::of(&self.of, (self.low, self.high), buckets))?;
+            .then(|| Ranking::of(&self.of, (self.low, self.high), buckets, widens_from_zero))?;
         let all: usize = ranking.tests.iter().chain([&ranking.class]).map(bytes).sum();
-        (all <= MAX_CLASSES_BYTES).then_some(ranking)
+        (all <= MAX_CLASSES_BYTES && ranking.classes.edges.len() <= Classes::MOST_EDGES).then_some(ranking)
     }
 
     /// Of at most this many buckets, as nearly equal in width as integers allow.

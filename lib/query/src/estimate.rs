@@ -126,6 +126,27 @@ pub fn estimate(formula: &Formula, row: &[Total], slots: Slots, labels: &[Value]
     }
 }
 
+/// A percentile, with ends that allow for `more` times its rows again, whatever their values. `of_its_rows` works one out without
+/// those. Any other `formula` is left as it is.
+pub fn percentile_beside(
+    more: f64,
+    formula: &Formula,
+    of_its_rows: impl Fn(&Formula) -> Option<Interval>,
+) -> Option<Interval> {
+    let found = of_its_rows(formula)?;
+    let (Formula::Percentile { quantile, buckets, edges }, true) = (formula, more > 0.0) else {
+        return Some(found);
+    };
+    let at = |quantile: f64| {
+        let moved = Formula::Percentile { quantile, buckets: buckets.clone(), edges: edges.clone() };
+        (0.0 < quantile && quantile < 1.0).then(|| of_its_rows(&moved)).flatten()
+    };
+    // They may all be below it, or all above.
+    let low = at(quantile * (1.0 + more) - more).map_or(*edges.first()? as f64, |it| it.low);
+    let high = at(quantile * (1.0 + more)).map_or(*edges.last()? as f64 - 1.0, |it| it.high);
+    Some(found.reaching(Interval { low, high, ..found }))
+}
+
 /// Fieller's interval: every `r` for which `a − r·b` is within the noise and chance that it would have if `r` were true.
 pub(crate) fn ratio(a: Total, b: Total, most_per_row: Option<u32>) -> Option<Interval> {
     let z2 = Z_95 * Z_95;

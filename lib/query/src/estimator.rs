@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use protocol::{Job, Slots};
 use question::{Formula, Notes, Pair, Question, Value};
 
-use crate::{Interval, Total, estimate, noise::affords_every_cap, paired::Paired};
+use crate::{Interval, Total, estimate, noise::affords_every_cap, paired::Paired, percentile_beside};
 
 /// The variance of the compiler's guess at a ratio. For a mean, whose ratio can be far above 1, it is relative.
 const GUESS_VARIANCE: f64 = 0.09;
@@ -48,8 +48,8 @@ pub struct Estimated {
     /// How many uploads were over a wide cap, if there surely were some here, or in the cohorts that are like this one.
     pub beyond_bounds: Option<f64>,
     totals: Vec<Total>,
-    /// For each column, what those uploads have lost if their tail is a power law.
-    lost: Vec<f64>,
+    /// For each column whose cut is measured, what those uploads have lost if their tail is a power law.
+    lost: BTreeMap<usize, f64>,
     /// By the column of the wide total.
     pairs: BTreeMap<usize, Paired>,
 }
@@ -58,6 +58,8 @@ pub struct Estimated {
 struct Sampled {
     pairs: Vec<Pair>,
     cut: Option<usize>,
+    /// The wide columns, if that measures their cut and they are in no pair.
+    only_wide: Vec<usize>,
     /// Of each column, for one upload.
     caps: Vec<f64>,
     /// The mean ones, each with whether phones round what they send there.
@@ -97,7 +99,7 @@ impl Estimator {
     pub fn new(job: &Job, rows: impl Iterator<Item = (usize, Vec<Total>)>) -> Self {
         let sampled = Sampled::of(job);
         let mut levels = BTreeMap::<_, Vec<_>>::new();
-        if sampled.as_ref().is_some_and(|it| !it.pairs.is_empty()) {
+        if sampled.as_ref().is_some_and(|it| !it.pairs.is_empty() || !it.only_wide.is_empty()) {
             rows.for_each(|(level, row)| levels.entry(level).or_default().push(row));
         }
         let pool = |(level, rows): (_, Vec<_>)| Some((level, sampled.as_ref()?.pool(&rows)));
@@ -112,7 +114,7 @@ impl Estimator {
     /// For one that is a sum, whose parts showed so many uploads to be `beyond_bounds`. The others' noise may hide those.
     pub fn sum(&self, level: usize, row: &[Total], beyond_bounds: u64) -> Estimated {
         let (mut totals, mut counts) = (row.to_vec(), row.iter().map(|it| it.interval()).collect::<Vec<_>>());
-        let (mut lost, mut pairs) = (vec![0.0; row.len()], BTreeMap::new());
+        let (mut lost, mut pairs) = (BTreeMap::new(), BTreeMap::new());
         let Some(job) = &self.sampled else {
             return Estimated { counts, beyond_bounds: None, totals, lost, pairs };
         };
@@ -138,14 +140,19 @@ impl Estimator {
         let beyond_bounds = surely_cut.map(|it| it.value);
         let likely_beyond =
             job.cuts(row, pool).map(|it| it.value - LIKELY * it.variance.sqrt()).fold(0.0, f64::max);
+        let caps_lost = beyond_bounds.map_or(0.0, |it| it * job.caps_lost(row, it));
+        let caps_unseen = BEYOND_CAP * surely_cut.map_or(likely_beyond / 2.0, |it| it.interval().high);
+        let unseen = |column: usize, total: Total| {
+            UNSEEN_IN_COUNT * total.value.max(0.0) + caps_unseen * job.caps[column]
+        };
+        for &column in &job.only_wide {
+            lost.insert(column, caps_lost * job.caps[column]);
+            counts[column].high += unseen(column, row[column]);
+        }
         for (at, pair) in job.pairs.iter().enumerate() {
             let total = job.count(at, row, pool);
-            lost[pair.wide] =
-                job.caps[pair.wide] * beyond_bounds.map_or(0.0, |it| it * job.caps_lost(row, it));
-            let unseen = UNSEEN_IN_COUNT * total.value.max(0.0)
-                + BEYOND_CAP
-                    * job.caps[pair.wide]
-                    * surely_cut.map_or(likely_beyond / 2.0, |it| it.interval().high);
+            lost.insert(pair.wide, caps_lost * job.caps[pair.wide]);
+            let unseen = unseen(pair.wide, total);
             let [wide, narrow] = [pair.wide, pair.narrow].map(|at| Total { cap: job.caps[at], ..row[at] });
             let own = Paired::new(wide, narrow);
             let count = own.around(with_the_draw(total), with_the_draw);
@@ -166,19 +173,27 @@ impl Estimated {
             let of = |total| estimate(formula, &vec![total; 1 + column], slots, labels).unwrap_or(found);
             return Some(own.around(found, of));
         }
+        if let Formula::Percentile { buckets, .. } = formula
+            && let Some(lost) = buckets.first().and_then(|it| self.lost.get(it))
+        {
+            let rows: f64 = buckets.iter().map(|it| self.totals[*it].value).sum();
+            return percentile_beside(lost / rows, formula, |it| estimate(it, &self.totals, slots, labels));
+        }
         let &Formula::Ratio { numerator, denominator, offset, most_per_row } = formula else {
             return Some(found);
         };
-        let Some((above, below)) = self.pairs.get(&numerator).zip(self.pairs.get(&denominator)) else {
+        let Some(lost) = self.lost.get(&numerator).zip(self.lost.get(&denominator)) else {
             return Some(found);
         };
         let (least, per_row) = (offset as f64, most_per_row.map_or(f64::INFINITY, f64::from));
-        let own = above.over(*below, most_per_row)?;
-        let found = found.reaching(Interval { low: least + own.low, high: least + own.high, ..own });
+        let own = match self.pairs.get(&numerator).zip(self.pairs.get(&denominator)) {
+            Some((above, below)) => above.over(*below, most_per_row)?.plus(Interval::exactly(least)),
+            None => found,
+        };
+        let found = found.reaching(own);
         let unseen = UNSEEN_IN_RATE * (found.value - least);
         // The rows that the caps cut may all add nothing to the numerator, or all add the most that a row can.
-        let [above, below] =
-            [numerator, denominator].map(|at| self.lost[at] / self.totals[denominator].value);
+        let [above, below] = [lost.0, lost.1].map(|it| it / self.totals[denominator].value);
         let above = most_per_row.map_or(above, |most| above.max(f64::from(most) * below));
         let low = found.low - (found.low - least) * below / (1.0 + below);
         let high = found.high + above * (1.0 - (found.high - least) / per_row) / (1.0 + above / per_row);
@@ -197,6 +212,11 @@ impl Sampled {
         Some(Self {
             means: means.map(|(column, _)| (column, !is_plain(&column))).collect(),
             cut: job.counters.iter().position(|counter| sample.is_cut(counter)).map(|at| 1 + at),
+            only_wide: (1..)
+                .zip(&job.counters)
+                .filter(|(_, it)| sample.is_only_wide() && sample.is_wide(it))
+                .map(|it| it.0)
+                .collect(),
             caps: [1.0].into_iter().chain(caps).collect(),
             of_all_rows: narrow.clone().find(is_plain).map_or_else(|| narrow.collect(), |it| vec![it]),
             is_drawn: !notes.one_cohort,

@@ -209,7 +209,7 @@ impl<'a> Table<'a> {
             return None;
         };
         let (from, to) = if function == "LEAST" { (from, to.min(end)) } else { (from.max(end), to) };
-        let expr = if self.rules == Rules::Present { self.with_nearer_ends(expr, from, to) } else { expr };
+        let expr = if self.rules >= Rules::Fifth { self.with_nearer_ends(expr, from, to) } else { expr };
         (0..2).try_for_each(|_| self.budget.copy(&expr, inner)).ok().filter(|()| from < to)?;
         Some(Typed::new(clamped(expr, from, to), Values::Range { from, to }))
     }
@@ -381,7 +381,7 @@ impl<'a> Table<'a> {
 
     /// `None` unless both sides are integers that depend on the row, and one can be beyond its range. A table could not follow that.
     fn of_two_columns(self, left: &Sql, op: &Op, right: &Sql) -> Result<Option<Expr>> {
-        if self.rules < Rules::Present
+        if self.rules < Rules::Fifth
             || is_literal(left)
             || is_literal(right)
             || !self.is_operand(left) && !self.is_operand(right)

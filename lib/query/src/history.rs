@@ -5,6 +5,9 @@ use question::{Notes, Question, Source};
 
 use crate::{Column, Schema};
 
+/// SDKs up to `7b0cf15e` report this size for any larger schema.
+pub const LARGEST_IN_EARLIER_SDKS: i64 = u32::MAX as i64;
+
 /// `job`, which was compiled for `schema`, with a note of the first of the `earlier` ones whose apps answer it. Those are oldest
 /// first. The rule is the phones' own, since the phone-days of all who answer must count.
 pub fn with_least_schema(job: Job, schema: &Schema, earlier: &[Schema]) -> Job {
@@ -12,8 +15,15 @@ pub fn with_least_schema(job: Job, schema: &Schema, earlier: &[Schema]) -> Job {
     // The operator can replace a schema with one that is not its successor, and sizes then say nothing.
     let answers = |older: &&Schema| schema.additions_to(older).is_ok() && older.can_answer(&job, &question);
     let enough = earlier.iter().rev().take_while(answers).map(Schema::size);
-    let least_schema = enough.min().filter(|it| Some(*it) < notes.schema_size);
+    let least = least_reported(enough.fold(schema.size(), i64::min), earlier.iter());
+    let least_schema = Some(least).filter(|it| Some(*it) < notes.schema_size);
     Job { notes: Notes { least_schema, ..notes }.text(), ..job }
+}
+
+/// The least size that an app reports whose schema has this `size` or more, unless apps with an `earlier` one report that too.
+pub fn least_reported<'a>(size: i64, mut earlier: impl Iterator<Item = &'a Schema>) -> i64 {
+    let is_shared = earlier.any(|it| (LARGEST_IN_EARLIER_SDKS..size).contains(&it.size()));
+    if is_shared { size } else { size.min(LARGEST_IN_EARLIER_SDKS) }
 }
 
 /// Whether an `older` schema has all that `job` reads in this `schema`, with all the values but those of a column that `may_grow`.

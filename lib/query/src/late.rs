@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use phone::Action;
-use protocol::Job;
+use protocol::{Counter, Job};
 use question::{Expr, Notes, Operation, Question, Row, Term, Value, WARNINGS};
 
 use crate::budget::size;
@@ -23,27 +23,78 @@ struct Tried<'a> {
     others: &'a [(&'a str, Option<&'a Value>)],
 }
 
+/// What late actions can do to a job on warnings that reads them.
+struct Effects<'a> {
+    job: &'a Job,
+    question: &'a Question,
+    /// The job's, if it reads actions.
+    filter: &'a Expr,
+}
+
 /// Whether phones leave some late actions out of `job`.
 pub(crate) fn misses_actions(job: &Job, question: &Question) -> bool {
-    if !reads_actions(job, question) {
-        return crate::steps::read_actions(job, question);
+    match Effects::on(job, question) {
+        Some(effects) => effects.are_skipped() || effects.move_a_warning(),
+        None => crate::steps::read_actions(job, question),
     }
-    let filter = question.filter.as_ref().filter(|it| has_actions(it)).unwrap_or(&Expr::ONE);
-    let passes = |row: &Tried<'_>| filter.holds(row, 0) == Some(true);
-    let can = |expr: &Expr, is_lost: fn(Option<&Value>, Option<&Value>) -> bool| {
-        has_actions(expr)
-            && in_some_warning(&[expr, filter], |before, after| {
-                passes(before) && is_lost(expr.value(before, 0).as_deref(), expr.value(after, 0).as_deref())
-            })
+}
+
+/// For each counter of `job`, whether the actions that phones leave out would raise it, and never lower it.
+pub(crate) fn short_counters(job: &Job, question: &Question) -> Vec<bool> {
+    let effects = Effects::on(job, question).filter(|it| it.are_skipped() && !it.move_a_warning());
+    let is_short = |counter: &Counter| {
+        let adds = question.select.get(&counter.name).unwrap_or(&Expr::ONE);
+        effects.as_ref().is_some_and(|it| it.raise(adds) && !it.lower(adds))
     };
-    let moves = |name: &String| can(question.select.get(name).unwrap_or(&Expr::column(name)), |a, b| a != b);
-    let falls = |adds: &Expr| can(adds, |before, after| before > after.max(Some(&Value::Integer(0))));
-    // Neither a warning's place nor its weight among an earlier upload's rows is known.
-    question.has_means()
-        || question.select.values().flat_map(Expr::nodes).any(|it| matches!(it, Expr::First(..)))
-        || in_some_warning(&[filter], |before, after| passes(before) && !passes(after))
-        || question.dimensions(job).any(|it| moves(&it.column))
-        || job.counters.iter().filter_map(|it| question.select.get(&it.name)).any(falls)
+    job.counters.iter().map(is_short).collect()
+}
+
+impl<'a> Effects<'a> {
+    fn on(job: &'a Job, question: &'a Question) -> Option<Self> {
+        let filter = question.filter.as_ref().filter(|it| has_actions(it)).unwrap_or(&Expr::ONE);
+        reads_actions(job, question).then_some(Self { job, question, filter })
+    }
+
+    /// Whether some add to no count, though their warning stays in its cohort.
+    fn are_skipped(&self) -> bool {
+        let Self { job, question, .. } = self;
+        // Neither a warning's place nor its weight among an earlier upload's rows is known.
+        question.has_means()
+            || question.select.values().flat_map(Expr::nodes).any(|it| matches!(it, Expr::First(..)))
+            || job.counters.iter().filter_map(|it| question.select.get(&it.name)).any(|it| self.lower(it))
+    }
+
+    /// Into another cohort, or out of the job.
+    fn move_a_warning(&self) -> bool {
+        let Self { job, question, filter } = self;
+        let moves = |name: &String| {
+            self.change(question.select.get(name).unwrap_or(&Expr::column(name)), |a, b| a != b)
+        };
+        in_some_warning(&[filter], |before, after| self.passes(before) && !self.passes(after))
+            || question.dimensions(job).any(|it| moves(&it.column))
+    }
+
+    fn lower(&self, adds: &Expr) -> bool {
+        self.change(adds, |before, after| before > after.max(Some(&Value::Integer(0))))
+    }
+
+    fn raise(&self, adds: &Expr) -> bool {
+        let amount = |row: &Tried<'_>| adds.integer(row, 0).filter(|_| self.passes(row)).unwrap_or(0);
+        (has_actions(adds) || has_actions(self.filter))
+            && in_some_warning(&[adds, self.filter], |before, after| amount(before) < amount(after))
+    }
+
+    /// Whether the values of `expr` before and after an action can be `so`, in a warning that was counted.
+    fn change(&self, expr: &Expr, so: fn(Option<&Value>, Option<&Value>) -> bool) -> bool {
+        has_actions(expr)
+            && in_some_warning(&[expr, self.filter], |before, after| {
+                self.passes(before) && so(expr.value(before, 0).as_deref(), expr.value(after, 0).as_deref())
+            })
+    }
+
+    fn passes(&self, row: &Tried<'_>) -> bool {
+        self.filter.holds(row, 0) == Some(true)
+    }
 }
 
 /// Whether `job` does arithmetic on `uploads`, in which a late action's upload counts its phone a second time.

@@ -10,6 +10,7 @@ use crate::{
     error::{Result, SqlError},
     expression::Table,
     parse::{Ordering, Statement},
+    quotients::divides_counts,
     select::{Role, Selection},
     terms::{Terms, resolved},
 };
@@ -68,6 +69,12 @@ impl Numbers {
             aggregates,
             counters,
         })
+    }
+
+    /// Whether its arithmetic has a [rate of counts](divides_counts).
+    pub fn divides_counts(&self) -> bool {
+        let derived = self.derived.iter().map(|(_, term)| term);
+        derived.chain(&self.having).chain(self.order.iter().flat_map(|it| &it.term)).any(divides_counts)
     }
 }
 

@@ -11,6 +11,7 @@ use crate::{
     aggregate::Count,
     amounts::ends,
     counters::MAX_COUNTERS,
+    revision::Rules,
     sampling::{Draft, WIDE},
     weighted::Weighted,
 };
@@ -113,7 +114,15 @@ pub(crate) fn twin(job: &Job, question: &Question, schema: &Schema) -> Option<Jo
         let adds = question.select.get(&it.name).cloned().unwrap_or(Expr::ONE);
         (it.name.clone(), Count { most_per_row: ends(&adds, &notes).1.max(1), adds, cap: 1, noise: None })
     }));
-    let draft =
-        Draft { job, question, notes, counts: &counts, taken: &[], is_typical: false, has_units: true };
+    let draft = Draft {
+        job,
+        question,
+        notes,
+        counts: &counts,
+        taken: &[],
+        is_typical: false,
+        has_units: true,
+        rules: Rules::Present,
+    };
     draft.sampled(schema).ok().filter(|it| it.counters.len() <= MAX_COUNTERS)
 }

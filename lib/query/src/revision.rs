@@ -30,6 +30,8 @@ pub(crate) enum Rules {
     Third,
     /// It compared two columns by a table, which cannot follow both beyond their ranges.
     Fourth,
+    /// It cut each side of some rates by itself, let steps start at any hour, and widened a percentile's buckets from the least value.
+    Fifth,
     Present,
 }
 
@@ -45,7 +47,7 @@ pub(crate) fn stamped(job: Job, schema: &Schema) -> Job {
 }
 
 pub(crate) fn may_be_miscompiled(job: &Job) -> bool {
-    may_have_first_faults(job) || may_confuse_types(job)
+    may_have_first_faults(job) || may_confuse_types(job) || crate::quotients::mixes_rows_and_phones(job)
 }
 
 /// A chain such as `3 < x < 7` became a test of its column's whole range, or on aggregates an ordering of a test. `x = 0 OR 1`

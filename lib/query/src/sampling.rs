@@ -4,11 +4,11 @@
 //! narrow total has little noise, and the wide total shows what the narrow one lost. The guesses about the fleet only
 //! set the caps, and so how wide the intervals are. See journal/right-answers-by-default.md.
 
-use std::num::NonZeroU64;
+use std::{collections::BTreeSet, num::NonZeroU64};
 
 use privacy::MAX_VARIANCE;
 use protocol::{Counter, Job, JobError, ReleaseKind};
-use question::{Expr, Formula, Notes, Pair, Question, Sample};
+use question::{CHECK_INS, Expr, Formula, Notes, Pair, Question, Sample, Term};
 
 use crate::{
     Fleet, Schema,
@@ -16,6 +16,7 @@ use crate::{
     counters::MAX_COUNTERS,
     forecast::{Cohorts, Forecast},
     plan::Outlook,
+    revision::Rules,
     weighted::Weighted,
 };
 
@@ -59,8 +60,29 @@ pub(crate) struct Draft<'a> {
     /// The names that a new counter cannot have.
     pub taken: &'a [String],
     pub is_typical: bool,
-    /// Whether its counters may have units.
+    /// Whether its large counters have units even if they could do without.
     pub has_units: bool,
+    pub rules: Rules,
+}
+
+/// Whether some number of a job weighs one count against another, and so can be off either way if their caps cut them.
+pub(crate) fn compares_counts(notes: &Notes) -> bool {
+    let compares = |term: &Term| {
+        let counts = term
+            .nodes()
+            .into_iter()
+            .filter_map(|it| if let Term::Count(at @ 1..) = it { Some(at) } else { None });
+        BTreeSet::from_iter(counts).len() > 1 && !term.rises_with_counts(&|_| true)
+    };
+    notes.measures.iter().any(|it| matches!(it.formula, Formula::Ratio { .. } | Formula::Percentile { .. }))
+        || notes.terms().any(compares)
+}
+
+/// Whether a job does so, and sends each count under one cap whose cut nothing measures. Only earlier compilers made such jobs.
+pub(crate) fn cuts_unevenly(question: &Question, notes: &Notes) -> bool {
+    question.from != CHECK_INS
+        && question.sample.as_ref().is_some_and(|it| it.cut.is_none() && it.mean.is_empty())
+        && compares_counts(notes)
 }
 
 impl Draft<'_> {
@@ -79,11 +101,14 @@ impl Draft<'_> {
         {
             return Ok(job);
         }
-        self.singly(&guesses, schema)
+        match self.rules == Rules::Present && compares_counts(&self.notes) {
+            true => self.only_wide(&guesses, schema),
+            false => self.singly(&guesses, schema),
+        }
     }
 
-    /// Each counter of the draft becomes the wide one, so measures keep their columns. `None` if a wide cap would need
-    /// more noise than aggregators can draw.
+    /// Each counter of the draft becomes the wide one, so measures keep their columns. `None` if, by earlier rules, a
+    /// wide cap would need more noise than aggregators can draw.
     fn in_pairs(mut self, guesses: &[Weighted], schema: &Schema) -> Result<Option<Job>, JobError> {
         let sample = self.add_counters();
         let (shares, unit, cohorts) = self.divide_budget(sample, schema)?;
@@ -97,7 +122,7 @@ impl Draft<'_> {
             self.set_cap(narrow, self.amount(wide, rows), &unit);
             self.set_cap(wide, self.amount(wide, WIDE * guess.mean), &unit);
             let least = self.amount(wide, WIDEST_NARROW * guess.mean).min(MAX_CAP.into());
-            if !self.has_units && least > self.job.counters[wide].cap.into() {
+            if self.rules < Rules::Present && !self.has_units && least > self.job.counters[wide].cap.into() {
                 return Ok(None);
             }
             let ratio = (100.0 * guess.ratio_to(rows)).round() / 100.0;
@@ -107,7 +132,18 @@ impl Draft<'_> {
         self.finished(shares, is_halved).map(Some)
     }
 
-    /// For a job that has no room for pairs.
+    /// For a job that has no room for pairs, and [compares counts](compares_counts). Every cap holds the same number of rows, so
+    /// a phone with no more is cut in no count, and `cut` counts the others.
+    fn only_wide(mut self, guesses: &[Weighted], schema: &Schema) -> Result<Job, JobError> {
+        let cut = self.add_counter("cut".into(), &Expr::ONE);
+        let sample = Sample { cut: Some(self.job.counters[cut].name.clone()), ..Sample::default() };
+        let (shares, unit, _) = self.divide_budget(sample, schema)?;
+        let rows = WIDE * guesses.iter().map(|it| it.mean).fold(1.0, f64::max);
+        (0..cut).for_each(|at| self.set_cap(at, self.amount(at, rows), &unit));
+        self.finished(shares, false)
+    }
+
+    /// For any other that has no room for them. Its counts are lower bounds.
     fn singly(mut self, guesses: &[Weighted], schema: &Schema) -> Result<Job, JobError> {
         let (shares, unit, _) = self.divide_budget(Sample::default(), schema)?;
         for (at, guess) in guesses.iter().enumerate() {
@@ -169,9 +205,12 @@ impl Draft<'_> {
         (rows.round() * self.counts[count].1.most_per_row as f64) as u64
     }
 
-    /// Has a `counter` hold `amount`, or else as much as it can. In the `unit` job, every cap is 1.
+    /// Has a `counter` hold `amount`, in a unit if it must. Earlier rules held only as much as they could without. In the `unit`
+    /// job, every cap is 1.
     pub(crate) fn set_cap(&mut self, counter: usize, amount: u64, unit: &Job) {
-        match self.question.sample.as_mut().filter(|_| self.has_units) {
+        let is_too_large = amount > largest_cap(unit, counter).min(MAX_CAP).into();
+        let has_unit = self.has_units || is_too_large && self.rules == Rules::Present;
+        match self.question.sample.as_mut().filter(|_| has_unit) {
             Some(sample) => {
                 hold_in_units(&mut self.job.counters[counter], sample, amount, largest_cap(unit, counter))
             }
@@ -203,6 +242,7 @@ impl Draft<'_> {
                     cap / (shares.narrow / wide).sqrt() / if is_halved { 2.0 } else { 1.0 }
                 }
                 it if it.cut.is_none() => cap / ((1.0 - shares.uploads) / wide).sqrt(),
+                it if it.is_only_wide() => cap / ((shares.wide + shares.narrow) / wide).sqrt(),
                 _ => cap / (shares.wide / wide).sqrt(),
             }
         };

@@ -6,7 +6,7 @@
 use std::{cell::RefCell, collections::BTreeSet};
 
 use phone::{Action, HOURS_AGO, UPLOADS, coverage::EVENT_DATE};
-use protocol::{Counter, Job};
+use protocol::{Counter, Job, Slot};
 use question::{CHECK_INS, Expr, MAX_STEPS, Notes, Question, Reached, Row, STEP, STEPS, Step, Value};
 use sqlparser::{
     ast::{Expr as Sql, Ident, Spanned},
@@ -65,6 +65,14 @@ impl Steps {
             }
         };
         let days = days_in_a_release(statement, options)?;
+        if rules == Rules::Present && !is_midnight(options.slots.start) {
+            let message = "a job that counts phones or their steps starts at midnight UTC, since a phone uploads once in each UTC day";
+            return Err(SqlError::new(
+                statement.options_at,
+                message,
+                "give a day, as '2030-01-31', or leave start out",
+            ));
+        }
         check_aggregates(statement)?;
         if let Some((excess, _)) = written.get(MAX_STEPS) {
             let message = format!("a job may have at most {MAX_STEPS} steps");
@@ -112,6 +120,15 @@ impl Steps {
 pub(crate) fn cap(question: &Question, counter: &Counter, notes: &Notes) -> u32 {
     let most = most_added(question, question.select.get(&counter.name).unwrap_or(&Expr::ONE), notes);
     most.max(1).try_into().unwrap_or(u32::MAX)
+}
+
+/// Whether `job` has steps, and releases that hold one upload more or fewer of some phones than they have days.
+pub(crate) fn is_off_midnight(job: &Job, question: &Question) -> bool {
+    question.has_steps() && !is_midnight(job.slots.start)
+}
+
+fn is_midnight(slot: Slot) -> bool {
+    slot == slot.day().slots().start
 }
 
 /// Whether the steps of `job` read what the user did about a warning.

@@ -113,7 +113,7 @@ impl<'a> Table<'a> {
             return Err(refusal(sql, "is of a column with too many values", "write the buckets with CASE"));
         }
         let beyond = match (self.rules, self.makes_labels && matches!(used, Use::Operand)) {
-            (Rules::Present | Rules::Fourth, _) | (Rules::Third, false) => Beyond::Always,
+            (Rules::Present | Rules::Fifth | Rules::Fourth, _) | (Rules::Third, false) => Beyond::Always,
             (Rules::Third, true) if columns.len() == 1 => Beyond::IfAlike,
             _ => Beyond::Never,
         };
@@ -121,7 +121,7 @@ impl<'a> Table<'a> {
         let further = vec![BTreeSet::new(); columns.len()];
         let mut tabulation = Tabulation { sql, read, function, further, budget: self.budget, beyond };
         let tree = tabulation.whole()?;
-        match tabulation.column_not_followed().filter(|_| self.rules == Rules::Present) {
+        match tabulation.column_not_followed().filter(|_| self.rules >= Rules::Fifth) {
             None => Ok(tree),
             Some(Column { name, .. }) => Err(refusal(
                 sql,

@@ -59,3 +59,17 @@ fn no_schema_counts_from_before_one_that_was_replaced() {
     let earlier = [all[0].clone(), other, all[1].clone()];
     assert_eq!(needed("COUNT(*) FROM warnings", &all[4], &earlier), Some(all[1].size()));
 }
+
+/// SDKs up to `7b0cf15e` report no size above 2^32 − 1.
+#[test]
+fn an_earlier_sdk_is_counted_with_the_first_schema_of_over_32_bits_and_with_no_later_one() {
+    let large = FIRST.replace("[\n", "[{ name = 'bytes', of = 'warnings', from = 0, to = 10000000000 },\n");
+    let later = large.replacen("[{", "[{ name = 'theme', of = 'phone', values = ['light', 'dark'] }, {", 1);
+    let all = [FIRST, &large, &later].map(|it| it.parse::<Schema>().unwrap());
+    let most = Some(u32::MAX.into());
+    assert_eq!(needed("region, COUNT(*) FROM warnings GROUP BY 1", &all[1], &[]), most);
+    assert_eq!(needed("SUM(bytes) FROM warnings", &all[1], &all[..1]), most);
+    assert_eq!(needed("SUM(bytes) FROM warnings", &all[2], &all[..2]), most);
+    assert_eq!(needed("COUNT(*) FROM warnings", &all[2], &all[..2]), Some(all[0].size()));
+    assert_eq!(needed("theme, COUNT(*) FROM warnings GROUP BY 1", &all[2], &all[..2]), Some(all[2].size()));
+}

@@ -43,7 +43,10 @@ impl ReleaseReport {
         let listed: Vec<_> = dimensions.iter().filter(is_listed).collect();
         let mut ranked = Vec::new();
         for mut row in take(&mut self.rows).into_iter().chain(take(&mut self.totals)) {
-            let count = |at: usize| row.estimates.get(at).copied().map(Estimate::interval);
+            // A count stops at the largest integer, and arithmetic on it is then NULL.
+            row.estimates.iter_mut().for_each(|it| it.at_least |= it.high == i64::MAX);
+            let count =
+                |at: usize| row.estimates.get(at).filter(|it| it.high < i64::MAX).map(|it| it.interval());
             let measure = |name: &str| row.measures[notes.measures.iter().position(|it| it.name == name)?];
             let released = Released {
                 dimensions: &self.dimensions,

@@ -86,6 +86,9 @@ pub struct LabelledRow {
     /// Its totals for each of its percentiles' classes, if it has those.
     #[serde(skip)]
     pub(crate) by_class: Option<ByClass>,
+    /// Its totals, if one is too large for its estimate to hold.
+    #[serde(skip)]
+    pub(crate) beyond_64_bits: Option<Vec<f64>>,
     /// Its value in each dimension.
     pub labels: Vec<Value>,
     /// One for each column.

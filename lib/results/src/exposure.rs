@@ -28,7 +28,8 @@ pub struct Measurement {
     pub(crate) slots: Slots,
     pub(crate) answers: Answers,
     pub(crate) demands: Demands,
-    /// Whether phones may be answering that still report too old a schema, as they do for up to two days after an update.
+    /// Whether phones may be answering that still report too old a schema, as they do for up to two days after an update,
+    /// and with an earlier SDK if its size is beyond 32 bits.
     pub(crate) may_lag: bool,
     /// The release of coverage for the day that has these hours.
     pub(crate) day: Option<Arc<Census>>,

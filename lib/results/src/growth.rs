@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use protocol::{Catalog, CheckedJob, Entry, Hash, Job, Slots};
-use query::{Caveat, Schema, coverage::REGION, reads_the_same};
+use query::{Caveat, LARGEST_IN_EARLIER_SDKS, Schema, coverage::REGION, least_reported, reads_the_same};
 use question::Notes;
 use serde::{Deserialize, Serialize};
 
@@ -74,11 +74,16 @@ impl Schemas {
     /// The sizes from the first schema that has every value which `job` reads, to the newest. Older apps may answer, and record
     /// less. Regions are left aside, since a region's row has the phone-days of the apps that can name it.
     pub(crate) fn with_all_values(&self, job: &Job) -> Option<RangeInclusive<i64>> {
-        let size = Notes::of(job).schema_size?;
+        let Notes { schema_size, least_schema, .. } = Notes::of(job);
+        let size = schema_size?;
         let all = || self.earlier.iter().map(|it| &it.0).chain([&self.present]);
         let own = all().rfind(|it| it.size() == size);
         let enough = all().filter(|it| own.is_some_and(|own| reads_the_same(job, [it, own], Some(REGION))));
-        Some(enough.map(Schema::size).fold(size, i64::min)..=size.max(self.present.size()))
+        let mut least = enough.map(Schema::size).fold(size, i64::min);
+        if own.is_some() && least_schema.is_some_and(|it| it <= LARGEST_IN_EARLIER_SDKS) {
+            least = least_reported(least, all());
+        }
+        Some(least..=size.max(self.present.size()))
     }
 
     /// Whether the schema that was `in_force` had grown, and never in anything that `job` reads.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use query::{Caveat, Interval};
 
-use crate::ReleaseReport;
+use crate::{Lack, ReleaseReport};
 
 /// A caveat that nothing measures ranks as if it were of one of these sizes. The first is for numbers that may be wrong either way.
 const WRONG: f64 = 1.0;
@@ -18,7 +18,7 @@ const HYPOTHETICAL: f64 = 0.0;
 pub struct Headline {
     check_ins: u64,
     answered: Option<Interval>,
-    /// The largest first. Besides the release's own caveats there are `hours_missed` and `beyond_bounds`.
+    /// The largest first. Besides the release's own caveats there are `hours_missed`, `beyond_bounds` and `instalments`.
     pub caveats: Vec<SizedCaveat>,
 }
 
@@ -57,6 +57,10 @@ impl ReleaseReport {
             self.share_beyond_bounds(),
             "of the uploads in its worst row",
         ));
+        if self.every_row().any(|row| row.lacks.contains(&Lack::Instalments)) {
+            let name = Lack::Instalments.code().into();
+            caveats.push(SizedCaveat { name, size: None, of: "", rank: LOWER_BOUND });
+        }
         caveats.sort_by(|a, b| b.rank.total_cmp(&a.rank));
         Headline { check_ins: self.coverage.check_ins, answered: self.answered, caveats }
     }
@@ -82,6 +86,8 @@ fn unit(caveat: &Caveat) -> &'static str {
 fn rank(caveat: &Caveat, size: Option<f64>) -> f64 {
     size.unwrap_or(match caveat {
         Caveat::MayBeMiscompiled
+        | Caveat::UnevenBounds
+        | Caveat::OffMidnight
         | Caveat::Outgrown { .. }
         | Caveat::PartialUploads
         | Caveat::RepeatedPhones

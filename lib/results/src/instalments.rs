@@ -10,7 +10,7 @@ use query::{
     Interval, Total, Z_95, coverage,
     days::{self, ByDay, MAX_DAYS_AGO},
 };
-use question::{Expr, Question, Value};
+use question::{Expr, Formula, Question, Value};
 
 use crate::{
     Coverage, LabelledRow, ReleaseReport,
@@ -30,6 +30,8 @@ pub(crate) struct Instalments<'a> {
     has_all_phones: bool,
     /// How many days one upload may stand for. A phone that draws one of its days weights it for the others.
     weight: f64,
+    /// How many cohorts of a release make one row. Each is withheld by itself.
+    classes: f64,
     releases: BTreeMap<Day, &'a ReleaseReport>,
     /// The days that are wanted, by their labels.
     pub days: BTreeMap<Value, Day>,
@@ -65,27 +67,64 @@ impl ReleaseReport {
 }
 
 impl LabelledRow {
-    /// Allows for so many times its events again, in `withheld` instalments. A lower bound is never scaled up.
-    pub(crate) fn allow_for(&mut self, withheld: Interval, columns: &Columns) {
-        let more = |Interval { value, low, high }, is_lower_bound: bool| Interval {
+    /// Allows for so many times its events again, in `withheld` instalments. A lower bound is never scaled up. Its rates are of
+    /// the counts that are `rated`.
+    pub(crate) fn allow_for(
+        &mut self,
+        withheld: Interval,
+        columns: &Columns,
+        rated: impl Iterator<Item = usize>,
+    ) {
+        let uploads = self.estimates[0].value as f64;
+        let most = Vec::from_iter(
+            self.estimates.iter().map(|it| times_more(withheld.high, it.high as f64, uploads)),
+        );
+        let more = |at: usize, Interval { value, low, high }, is_lower_bound: bool| Interval {
             value: value + f64::from(!is_lower_bound) * value.max(0.0) * withheld.value,
             low,
-            high: high + high.max(0.0) * withheld.high,
+            high: high + high.max(0.0) * most[at],
         };
-        for (_, count) in self
-            .estimates
-            .iter_mut()
-            .enumerate()
-            .filter(|(at, _)| withheld.high > 0.0 && columns.is_in_result(*at))
-        {
-            let Interval { value, high, .. } = more(count.interval(), count.at_least);
+        let counts = self.estimates.iter_mut().enumerate();
+        for (at, count) in counts.filter(|(at, _)| withheld.high > 0.0 && columns.is_in_result(*at)) {
+            let Interval { value, high, .. } = more(at, count.interval(), count.at_least);
             (count.value, count.high) = (value.round() as i64, high.ceil() as i64);
         }
-        self.per_1000
-            .iter_mut()
-            .chain(&mut self.rates)
-            .for_each(|rate| rate.interval = more(rate.interval, rate.at_least));
+        let rated = Vec::from_iter(rated);
+        for (rate, at) in self.per_1000.iter_mut().zip(&rated).chain(self.rates.iter_mut().zip(&rated)) {
+            rate.interval = more(*at, rate.interval, rate.at_least);
+        }
     }
+}
+
+/// The most that a `count` lacks, as a multiple of itself, if its row lacks so many times its events in `withheld` instalments.
+/// Each upload in those may add 1 to it, however few of the row's own `uploads` do.
+fn times_more(withheld: f64, count: f64, uploads: f64) -> f64 {
+    withheld * (uploads / UNSEEN_PHONES_AT_MOST / count.max(1.0)).max(1.0)
+}
+
+/// A measure of a row with these `counts`, with ends that allow for so many times its events again in `withheld` instalments.
+/// Late phones can be quite unlike the others, so their rows may have any values. `released` gives it without them.
+pub(crate) fn measure_beside(
+    withheld: f64,
+    formula: &Formula,
+    counts: &[Interval],
+    released: impl Fn(&Formula) -> Option<Interval>,
+) -> Option<Interval> {
+    let (&Formula::Ratio { numerator, denominator, offset, most_per_row }, true) = (formula, withheld > 0.0)
+    else {
+        return query::percentile_beside(withheld, formula, released);
+    };
+    let (found, least) = (released(formula)?, offset as f64);
+    let more = |at: usize| Some(times_more(withheld, counts.get(at)?.value, counts.first()?.value));
+    let (low, high, rows) = (found.low - least, found.high - least, more(denominator)?);
+    let high = match most_per_row {
+        Some(most) => (high + rows * f64::from(most)) / (1.0 + rows),
+        None => {
+            let [above, below] = [numerator, denominator].map(|at| counts[at].value.max(1.0));
+            high + more(numerator)? * high.max(above / below)
+        }
+    };
+    Some(Interval { low: least + low / (1.0 + rows), high: least + high, ..found })
 }
 
 impl<'a> Instalments<'a> {
@@ -108,6 +147,7 @@ impl<'a> Instalments<'a> {
             has_all_phones: tested.all(|it| region.is_some() && it == coverage::REGION)
                 && question.dimensions(job).count() == 1 + region.iter().len(),
             weight: if question.sample.is_some() { MAX_DAYS_AGO.into() } else { 1.0 },
+            classes: columns.classes().unwrap_or(1) as f64,
             releases: releases
                 .filter(|it| it.was_asked() || is_answered(it))
                 .map(|it| (it.slots.start.day(), it))
@@ -171,7 +211,7 @@ impl<'a> Instalments<'a> {
             self.of(day).filter(move |(_, it)| released.contains(&it.slots.start.day()) == are_released)
         };
         let threshold = |it: &ReleaseReport| it.threshold as f64 + Z_95 * it.columns[0].standard_deviation;
-        let under_thresholds: f64 = those(false).map(|(_, it)| threshold(it)).sum();
+        let under_thresholds = self.classes * those(false).map(|(_, it)| threshold(it)).sum::<f64>();
         let (mut likely, mut most) = (0.0, self.weight * under_thresholds);
         let [shown, hidden] = [true, false].map(|it| phone_days(those(it), region));
         if let Some((shown, hidden)) = shown.zip(hidden) {

@@ -30,13 +30,34 @@ pub enum Lack {
     Instalments,
     /// That bounds cut off. Only the counts that have those bounds lack them.
     Events,
+    /// More of one part of a rate, an average or a percentile than of another.
+    Parts,
 }
 
 impl Lack {
+    /// Its name in JSON, exports and metrics.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Hours => "hours",
+            Self::Cohorts => "cohorts",
+            Self::Values => "values",
+            Self::Phones => "phones",
+            Self::Instalments => "instalments",
+            Self::Events => "events",
+            Self::Parts => "parts",
+        }
+    }
+
+    /// Whether tables star the row's rates, averages and percentiles for it. Those may then be off either way.
+    pub fn is_starred(self) -> bool {
+        matches!(self, Self::Cohorts | Self::Values | Self::Instalments | Self::Parts)
+    }
+
     /// What every row lacks, in a result that has `caveat`.
     fn of(caveat: &Caveat) -> Option<Self> {
         match caveat {
             Caveat::Bounded => Some(Self::Events),
+            Caveat::UnevenBounds => Some(Self::Parts),
             Caveat::Unverified => Some(Self::Hours),
             Caveat::OlderSdks | Caveat::DomainsOff | Caveat::WipedMeters | Caveat::MayHoldBack => {
                 Some(Self::Phones)
@@ -52,7 +73,10 @@ impl Lack {
             // These are about what the counts are divided by.
             Caveat::CoveragePending | Caveat::AfterOutage => None,
             // Its numbers may be wrong either way.
-            Caveat::MayBeMiscompiled | Caveat::LateActions | Caveat::InflatedUploads => None,
+            Caveat::MayBeMiscompiled
+            | Caveat::LateActions
+            | Caveat::OffMidnight
+            | Caveat::InflatedUploads => None,
             // It is whole, as a number of phones in releases.
             Caveat::RepeatedPhones => None,
             // These say what would follow if the schema had grown or phones were at their limit. Healthy jobs have them too.
@@ -151,7 +175,7 @@ impl ReleaseReport {
         row.partial |= row.answered.zip(self.answered).is_some_and(|(own, fleet)| {
             is_partial(fleet) && (own.value < fleet.low || own.high <= fleet.high && own.low < fleet.low)
         });
-        let is_low = row.lacks.iter().any(|it| *it != Lack::Events);
+        let is_low = row.lacks.iter().any(|it| !matches!(it, Lack::Events | Lack::Parts));
         row.estimates.iter_mut().for_each(|count| count.at_least |= is_low);
     }
 
@@ -170,7 +194,10 @@ impl ReleaseReport {
         let rates = |divisor: Option<Interval>, least: f64| {
             let rate = |count: Estimate| {
                 let interval = coverage::per_thousand(reaches(count.interval(), least), divisor?)?;
-                Some(Rate { interval, at_least: count.at_least || is_low || is_too_few(least) })
+                Some(Rate {
+                    interval,
+                    at_least: count.at_least || count.high == i64::MAX || is_low || is_too_few(least),
+                })
             };
             Vec::from_iter(self.counts().filter_map(|at| rate(row.estimates[at])))
         };

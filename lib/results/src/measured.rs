@@ -186,7 +186,8 @@ impl Reading<'_> {
             answers: self.answers(part),
             demands,
             // A roll for domains or for a later SDK lacks many phones for that reason, so there it takes a sign that older apps exist.
-            may_lag: demands.schema > 0 && (follows_older || !demands.go_beyond_schema()),
+            may_lag: demands.schema > 0 && (follows_older || !demands.go_beyond_schema())
+                || demands.schema > query::LARGEST_IN_EARLIER_SDKS,
             day: part.census().filter(|it| it.entry.slots.covers(slots)).and_then(read).map(|it| it.1),
             of_fleet: own(&part.own.rolls),
             of_regions: own(&part.regions),

@@ -13,7 +13,9 @@ impl ReleaseReport {
     pub fn heading_of(&self, measure: &Measure) -> String {
         let is_weighted = match &measure.formula {
             Formula::Ratio { .. } | Formula::Percentile { .. } => true,
-            Formula::Arithmetic(term) => term.nodes().iter().any(|it| matches!(it, Term::Measure(_))),
+            Formula::Arithmetic(term) => {
+                query::divides_counts(term) || term.nodes().iter().any(|it| matches!(it, Term::Measure(_)))
+            }
             Formula::Hourly { .. } => false,
         };
         full_name(measure) + if self.per_phone && is_weighted { " (per phone)" } else { "" }

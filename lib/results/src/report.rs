@@ -9,6 +9,7 @@ use question::{CHECK_INS, Formula, Measure, Notes, OTHER, Question, Term, Value}
 
 use crate::{
     Column, Context, Denominator, Estimate, LabelledRow, Lack, Per, ReleaseReport,
+    instalments::measure_beside,
     lacks::{Exposure, Regions},
     noisy::{Noisy, Reader},
 };
@@ -33,6 +34,8 @@ pub(crate) struct Columns {
     sources: Vec<usize>,
     /// For each of the release's columns, whether it is only a lower bound.
     is_bounded: Vec<bool>,
+    /// The same, for any other reason than its bounds.
+    is_short: Vec<bool>,
     notes: Notes,
     pub rollup: bool,
     /// The dimensions in which some released row is [`OTHER`].
@@ -106,7 +109,7 @@ pub fn label_rows(
         // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
         let Some(labels) = labels(job, domains, cohort, &columns) else { continue };
         let level = columns.level(job, cohort);
-        let mut row = columns.row(&estimator.row(level, &totals), (&totals, by_class), labels, &report);
+        let mut row = columns.row(&estimator.row(level, &totals), (&totals, by_class), 0.0, labels, &report);
         row.cohort = cohort.number().filter(|_| !job.is_opaque());
         row.key_beside = (job.is_opaque() && row.labels.len() > 1).then_some(cohort);
         let region = columns.region.and_then(|at| row.labels.get(at).cloned());
@@ -151,7 +154,7 @@ pub fn numbers_of(job: &CheckedJob) -> (usize, usize) {
 
 impl Columns {
     pub fn of(job: &Job) -> Self {
-        let (notes, question) = (Notes::of(job), job.question.parse::<Question>().ok());
+        let (notes, question) = (query::notes_for_results(job), job.question.parse::<Question>().ok());
         let counters = job.counters.iter().map(|counter| counter.name.clone());
         let mut names: Vec<_> = ["uploads".to_owned()].into_iter().chain(counters).collect();
         for pair in &notes.pairs {
@@ -173,6 +176,7 @@ impl Columns {
             cohorts_of_an_upload: job.max_cohorts / question.as_ref().map_or(1, |it| it.levels(job) as u32),
             sources: (0..job.columns()).chain(notes.pairs.iter().map(|pair| pair.wide)).collect(),
             is_bounded: Caveat::bounded_columns(job),
+            is_short: Caveat::short_columns(job),
             rollup: question.as_ref().is_some_and(|it| it.rollup),
             question,
             notes,
@@ -215,11 +219,13 @@ impl Columns {
         self.notes.measures.iter().map(|it| &it.formula)
     }
 
-    /// The numbers of a row of `report`, which are `estimated` from these `totals`.
+    /// The numbers of a row of `report`, which are `estimated` from these `totals`. Its measures allow for so many times its
+    /// events again, in `withheld` instalments.
     pub(crate) fn row(
         &self,
         estimated: &Estimated,
         (totals, by_class): (&[Total], Option<ByClass>),
+        withheld: f64,
         labels: Vec<Value>,
         report: &ReleaseReport,
     ) -> LabelledRow {
@@ -229,7 +235,8 @@ impl Columns {
             low: low.floor() as i64,
             high: high.ceil() as i64,
             at_least: self.is_bounded[self.sources[at]]
-                || self.is_paired(at) && estimated.beyond_bounds.is_some()
+                || self.is_short[self.sources[at]]
+                || self.has_measured_cut(at) && estimated.beyond_bounds.is_some()
                 || by_class.as_ref().is_some_and(|it| it.withheld() > 0.0),
         };
         let phones = query::phones_behind(report.coverage.check_ins, report.slots);
@@ -237,11 +244,14 @@ impl Columns {
             let scale = if matches!(formula, Formula::Hourly { .. }) { 1000.0 / phones } else { 1.0 };
             let is_known = !(report.coverage.is_after_outage()
                 && query::rests_on_backlog(formula, report.slots, &labels));
-            let found = estimated.measure(formula, report.slots, &labels);
-            let found = match by_class.as_ref().zip(self.notes.classes.as_ref()) {
-                Some((by_class, classes)) => by_class.measure(formula, classes, totals, found),
-                None => found,
+            let released = |formula: &Formula| {
+                let found = estimated.measure(formula, report.slots, &labels);
+                match by_class.as_ref().zip(self.notes.classes.as_ref()) {
+                    Some((by_class, classes)) => by_class.measure(formula, classes, totals, found),
+                    None => found,
+                }
             };
+            let found = measure_beside(withheld, formula, &estimated.counts, released);
             Some(found.filter(|_| is_known)?.scaled(scale))
         };
         let mut row = LabelledRow {
@@ -262,6 +272,10 @@ impl Columns {
             beyond_bounds: estimated.beyond_bounds.map(|uploads| uploads as u64),
             labels,
             by_class,
+            beyond_64_bits: totals
+                .iter()
+                .any(|it| it.value >= i64::MAX as f64)
+                .then(|| totals.iter().map(|it| it.value).collect()),
             partial: false,
             answered: None,
             phone_days: None,
@@ -280,7 +294,8 @@ impl Columns {
     pub(crate) fn as_released(&self, row: &LabelledRow) -> Vec<i64> {
         let mut values = vec![0; self.is_bounded.len()];
         for (source, estimate) in self.sources.iter().zip(&row.estimates) {
-            values[*source] = (estimate.value as f64 / self.units[*source] as f64).round() as i64;
+            let total = row.beyond_64_bits.as_ref().map_or(estimate.value as f64, |it| it[*source]);
+            values[*source] = (total / self.units[*source] as f64).round() as i64;
         }
         values
     }
@@ -356,8 +371,10 @@ impl Columns {
         self.names.iter().enumerate().map(column).collect()
     }
 
-    fn is_paired(&self, at: usize) -> bool {
-        self.notes.pairs.iter().any(|pair| pair.wide == self.sources[at])
+    fn has_measured_cut(&self, at: usize) -> bool {
+        let is_only_wide =
+            self.question.as_ref().and_then(|it| it.sample.as_ref()).is_some_and(|it| it.is_only_wide());
+        is_only_wide && at > 0 || self.notes.pairs.iter().any(|pair| pair.wide == self.sources[at])
     }
 
     /// How many dimensions are rolled up in `cohort`.

@@ -81,8 +81,8 @@ pub fn sum(
     }
     // `HAVING` and `LIMIT` are about a job's own cohorts: not about sums of several, nor about another job's.
     let clauses = |Notes { having, order, limit, offset, .. }| (having, order, limit, offset);
-    let (notes, (having, limit, offset)) = (Notes::of(job), Default::default());
-    let are_alike = releases.iter().all(|(other, _)| clauses(Notes::of(other)) == clauses(notes.clone()));
+    let (notes, (having, limit, offset)) = (query::notes_for_results(job), Default::default());
+    let are_alike = releases.iter().all(|(other, _)| clauses(Notes::of(other)) == clauses(Notes::of(job)));
     let notes = if kept.len() == first.dimensions.len() && are_alike {
         notes
     } else {
@@ -270,12 +270,7 @@ impl Adding<'_> {
             let beyond_bounds =
                 sum.rows.iter().filter_map(|it| it.1.beyond_bounds).fold(0, u64::saturating_add);
             let estimated = estimator.sum(level, &sum.totals, beyond_bounds);
-            let mut row = columns.row(&estimated, (&sum.totals, sum.by_class), labels, report);
-            row.cohort = sum.cohort.filter(|_| keeps_all && days.is_none());
-            if has_gaps {
-                columns.drop_hourly(&mut row);
-            }
-            let region = region.and_then(|at| row.labels.get(at).cloned());
+            let region = region.and_then(|at| labels.get(at).cloned());
             let (phone_days, answered) = regions.get(&report.coverage, region.as_ref());
             let by_upload = || Completion {
                 withheld: Interval::exactly(0.0),
@@ -285,6 +280,11 @@ impl Adding<'_> {
             };
             let Completion { withheld, phone_days, cohorts, is_final } =
                 days.map_or_else(by_upload, |it| it.complete(&sum.rows, kept));
+            let mut row = columns.row(&estimated, (&sum.totals, sum.by_class), withheld.high, labels, report);
+            row.cohort = sum.cohort.filter(|_| keeps_all && days.is_none());
+            if has_gaps {
+                columns.drop_hourly(&mut row);
+            }
             row.cohorts_withheld = (cohorts < whole && !job.is_opaque()).then(|| whole - cohorts);
             // A withheld cohort's count is unknown, and not zero.
             let lacks = [
@@ -300,7 +300,7 @@ impl Adding<'_> {
                 Exposure { phone_days, answered, has_region: region.is_some(), is_of_check_ins },
                 &lacks,
             );
-            row.allow_for(withheld, columns);
+            row.allow_for(withheld, columns, report.counts());
             if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
         }
     }

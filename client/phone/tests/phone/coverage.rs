@@ -120,3 +120,29 @@ fn the_first_upload_after_an_update_gives_the_size_of_the_old_schema() {
     });
     assert_eq!(sizes.map(|size| size - sizes[0]), [0, 0, 1]);
 }
+
+#[test]
+fn a_schema_of_over_32_bits_has_its_whole_size_and_its_update_is_seen() {
+    let schema = |more: &str| -> phone::Schema {
+        let n = "{ name = 'n', of = 'phone', from = 0, to = 9 }";
+        format!("column = [{n}, {{ name = 'bytes', of = 'warnings', from = 0, to = 10000000000 }}{more}]")
+            .parse()
+            .unwrap()
+    };
+    let [old, new] = ["", ", { name = 'theme', of = 'phone', from = 0, to = 1 }"].map(schema);
+    let beyond =
+        Expr::Clamp(Expr::column(phone::coverage::SCHEMA_SIZE).into(), old.size() - 1, old.size() + 99);
+    let question = Question::of(CHECK_INS).selecting("warnings", beyond).text();
+    let mut world =
+        World::new([job_with("size", |job| (job.question, job.counters[0].cap) = (question, 200))]);
+    let mut storage = MemoryStorage::default();
+    let sizes = [&old, &new, &new].map(|schema| {
+        let mut phone = Phone::open(world.config().with_schema(schema.clone()), storage.clone()).unwrap();
+        phone.describe(Columns::default().integer("n", 1)).unwrap();
+        world.pass(24);
+        let sent = world.collect(&mut phone)[0].first().map(|cell| old.size() - 1 + cell.1[0] as i64);
+        storage = phone.into_storage();
+        sent
+    });
+    assert_eq!(sizes, [&old, &old, &new].map(|it| Some(it.size())));
+}

@@ -185,6 +185,30 @@ fn a_phone_counts_once_among_those_that_checked_in_and_in_its_cohort_of_that_mom
 }
 
 #[test]
+fn a_phone_is_in_the_cohort_that_it_had_when_it_took_its_first_step() {
+    let funnel = format!("tier, {TURNED_OFF} GROUP BY tier");
+    let mut app =
+        App::new(&["tier, COUNT(DISTINCT phone) FROM warnings WHERE tier = 1 GROUP BY tier", &funnel]);
+    let tomorrow = |app: &mut App| {
+        app.world.pass(24);
+        app.restart();
+        app.world.check_in(&mut app.phone).unwrap();
+        app.world.read(app.world.posts().last().unwrap())
+    };
+    app.warn("trusted");
+    app.phone.describe(Columns::default().integer("tier", 2)).unwrap();
+    assert_eq!(tomorrow(&mut app), [[(1, vec![1])], [(1, vec![1, 0])]]);
+    app.turn("off");
+    assert_eq!(tomorrow(&mut app), [vec![], vec![(1, vec![0, 1])]]);
+
+    app.world.pass(24 * 6);
+    app.warn("trusted");
+    app.phone.describe(Columns::default().integer("tier", 3)).unwrap();
+    app.turn("off");
+    assert_eq!(tomorrow(&mut app), [vec![], vec![(2, vec![1, 1])]], "each release starts afresh");
+}
+
+#[test]
 fn a_step_that_the_meter_holds_back_is_left_for_a_later_row() {
     let mut app = App::new(&[ACTIVES]);
     app.world.collect(&mut app.phone);

@@ -122,6 +122,8 @@ impl<'a> Placed<'a> {
                 continue;
             }
             let (mut meter, mut progress) = (Meter::default(), Progress::default());
+            // The event that took its first step.
+            let mut first = None;
             for day in days(phone).filter(|day| (self.midnight..self.release.end).contains(&sent_at(day))) {
                 let now = sent_at(day);
                 // A phone has one check-in a day.
@@ -138,8 +140,11 @@ impl<'a> Placed<'a> {
                         let (before, steps) = (progress, &self.trial.question.steps);
                         for row in rows.iter().filter(|_| self.release.contains(now)) {
                             progress.advance(steps, columns.table(row.event), now.day(), &row);
+                            first = first.or((progress != before).then_some(row.event));
                         }
-                        let reached = progress.since(before, &rows[rows.len() - 1]);
+                        let event = first.unwrap_or(&day[0]);
+                        let origin = Row { columns, event, hours_ago: Value::Integer(0) };
+                        let reached = progress.since(before, &origin);
                         part.uploads.add(self.trial, &mut meter, self.in_job(now), &reached);
                     }
                     true => part.uploads.add_only(self.trial, self.in_job(now), &rows),

@@ -28,6 +28,8 @@ pub(super) enum Source {
     Headline,
     /// 1, in a job whose rates, averages and percentiles are per phone.
     PerPhone,
+    /// What the row lacks, with spaces between.
+    Lacks,
     Dimension {
         name: String,
         kind: Kind,
@@ -165,6 +167,7 @@ impl Layout {
         added.extend(number("answered".into(), Number::Answered, 0, WITH_INTERVAL));
         added.extend([Source::Partial, Source::Limits, Source::Headline].map(|it| (it, 0)));
         added.extend(columns.is_per_phone().then_some((Source::PerPhone, 0)));
+        added.push((Source::Lacks, 0));
         Self { established, added }
     }
 }
@@ -218,6 +221,7 @@ impl<'a> Cells<'a> {
             Source::Base => Cell::Real(row.base?.value),
             Source::Partial => flag(row.partial),
             Source::PerPhone => flag(release.per_phone),
+            Source::Lacks => text(Vec::from_iter(row.lacks.iter().map(|it| it.code())).join(" ")),
             Source::Limits => self.limits.clone(),
             Source::Headline => self.headline.clone(),
             Source::Dimension { kind, .. } => match row.labels.get(*at)? {
@@ -282,6 +286,7 @@ impl Source {
             Self::Partial => "partial".into(),
             Self::Limits => "limits".into(),
             Self::Headline => "headline".into(),
+            Self::Lacks => "lacks".into(),
             Self::PerPhone => "per_phone".into(),
             Self::Dimension { name, .. } => name.clone(),
             Self::Number { name, part, .. } => match part {
@@ -295,7 +300,9 @@ impl Source {
 
     pub fn kind(&self) -> Kind {
         match self {
-            Self::JobId | Self::Caveats | Self::Denominator | Self::Limits | Self::Headline => Kind::Text,
+            Self::JobId | Self::Caveats | Self::Denominator | Self::Limits | Self::Headline | Self::Lacks => {
+                Kind::Text
+            }
             Self::Start | Self::End => Kind::Time,
             Self::Subtotal
             | Self::HoursMissed

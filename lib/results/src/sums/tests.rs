@@ -17,6 +17,7 @@ use crate::{
     ReleaseSummary, Selection, label, sum,
 };
 
+mod days;
 mod fleets;
 mod forms;
 mod others;
@@ -96,7 +97,11 @@ impl Jobs {
     }
 
     fn asking(what: &str) -> Self {
-        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {what}");
+        Self::with_options("", what)
+    }
+
+    fn with_options(options: &str, what: &str) -> Self {
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) {what}");
         let schema: Schema = SCHEMA.parse().unwrap();
         let job = query::compile("a", &sql, &schema, Slot(0)).unwrap();
         let respondents = query::respondents::job_for(&job, Day(0), &schema).unwrap();

@@ -131,9 +131,8 @@ fn labels(labels: &[Value], dimensions: usize) -> impl Iterator<Item = String> {
     (0..dimensions).map(|at| labels.get(at).map_or("(all)".into(), output::value))
 }
 
-/// Whether a row `lacks` something that other rows of its table may have.
 fn is_partial(lacks: &BTreeSet<Lack>) -> bool {
-    [Lack::Cohorts, Lack::Values, Lack::Instalments].iter().any(|it| lacks.contains(it))
+    lacks.iter().any(|it| it.is_starred())
 }
 
 fn star(is_partial: bool) -> &'static str {
@@ -220,7 +219,7 @@ fn faults(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let beyond = is_any_beyond(report).then(|| output::BEYOND_BOUNDS.to_owned());
     let left_out = (!report.left_out.is_empty()).then(|| output::left_out(report.left_out.len()));
     let starred = (!report.measures.is_empty() && report.every_row().any(|row| is_partial(&row.lacks))).then(|| {
-        "* is of the part that was released, and lacks some cohorts, values or instalments. The truth may be larger or smaller.".into()
+        "* is of the part that was released, and lacks some cohorts, values, instalments or rows. The truth may be larger or smaller.".into()
     });
     left_out
         .into_iter()
@@ -260,7 +259,8 @@ pub fn limits(job: &Job) -> impl Iterator<Item = String> {
 /// Which truth the intervals are about, unless it is all the events of the phones that answered.
 fn own_bounds(job: &Job) -> Option<String> {
     let (question, notes) = (job.question.parse::<Question>().ok(), Notes::of(job));
-    if !notes.pairs.is_empty() || question.as_ref().is_some_and(Question::has_means) {
+    let is_whole = |it: &Question| it.has_means() || it.sample.as_ref().is_some_and(|it| it.is_only_wide());
+    if !notes.pairs.is_empty() || question.as_ref().is_some_and(is_whole) {
         return None;
     }
     if question.as_ref().is_some_and(Question::has_steps) {

@@ -104,3 +104,23 @@ fn a_twentieth_on_an_old_sdk_is_marked_and_may_be_thrice_as_busy() {
     });
     assert!(marked > 0.5);
 }
+
+/// SDKs up to `7b0cf15e` report no size above 2^32 − 1.
+#[test]
+fn earlier_sdks_count_among_those_that_answered_where_the_schema_has_over_32_bits() {
+    let large = SCHEMA.replacen('[', "[{ name = 'bytes', of = 'warnings', from = 0, to = 10000000000 }, ", 1);
+    let schema: Schema = large.parse().unwrap();
+    let sql =
+        "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) region, COUNT(*) FROM warnings GROUP BY 1";
+    let job = query::with_least_schema(query::compile("a", sql, &schema, Slot(0)).unwrap(), &schema, &[]);
+    let respondents = query::respondents::job_for(&job, Day(0), &schema).unwrap();
+    let all = [job, query::coverage::job("b", Slot(0), &schema), respondents];
+    let jobs = Jobs(all.map(|it| it.check_for(false).unwrap()), Vec::new());
+    let earlier = Crowd { newer_by: i64::from(u32::MAX) - schema.size(), ..CALM };
+    for fleet in [[earlier; 2], [earlier, CALM]] {
+        let report = jobs.day(Day(8), &fleet, 0, &mut Noise::from_seed([0; 32]));
+        let (row, answered) = (&report.rows[0], report.answered.unwrap());
+        assert!(answered.low > 0.98 && !row.estimates[1].at_least, "{answered:?}");
+        assert!((row.rates[0].interval.value - 60.0).abs() < 6.0, "{:?}", row.rates);
+    }
+}
