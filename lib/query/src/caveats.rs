@@ -329,7 +329,7 @@ impl Caveat {
             }
             Self::LateActions => "Late actions: this job leaves out some of what users do over three hours after a warning. A \
                                   count that this can only lower says \"at least\". To have all such actions, count was_reported \
-                                  or was_blocked by rows, in a job that does not read action."
+                                  or was_blocked by rows, in a job that reads neither action nor hours_ago."
                 .into(),
             Self::InflatedUploads => "Inflated uploads: a phone counts in uploads again when its user acts late, so this job's \
                                       arithmetic on uploads is wrong. Replace the job."

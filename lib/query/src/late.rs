@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use phone::Action;
+use phone::{Action, HOURS_AGO};
 use protocol::{Counter, Job};
 use question::{Expr, Notes, Operation, Question, Row, Term, Value, WARNINGS};
 
@@ -60,6 +60,8 @@ impl<'a> Effects<'a> {
         let Self { job, question, .. } = self;
         // Neither a warning's place nor its weight among an earlier upload's rows is known.
         question.has_means()
+            // Phones tell such a job of each warning once, in their next upload.
+            || question.columns(job).contains(HOURS_AGO)
             || question.select.values().flat_map(Expr::nodes).any(|it| matches!(it, Expr::First(..)))
             || job.counters.iter().filter_map(|it| question.select.get(&it.name)).any(|it| self.lower(it))
     }

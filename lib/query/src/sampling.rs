@@ -42,6 +42,8 @@ const ENOUGH_RELEASED: f64 = 0.95;
 const NARROWEST: f64 = 1.3;
 const WIDEST_NARROW: f64 = 4.0;
 pub(crate) const WIDE: f64 = 16.0;
+/// A percentile has the noise of all its buckets, and each bucket has only some of a phone's rows.
+const WIDE_IN_BUCKETS: f64 = 8.0;
 /// In a job whose counters may have units, a larger cap gets one. Rounding to it adds far less than the noise does.
 const MOST_UNITS: u32 = 1024;
 /// About the share of a heavy tail that a cap of that mean cuts off. The loss falls in inverse proportion to the cap.
@@ -93,9 +95,7 @@ impl Draft<'_> {
         if self.notes.per_phone {
             return self.per_phone(&guesses, schema);
         }
-        let has_percentile =
-            self.notes.measures.iter().any(|it| matches!(it.formula, Formula::Percentile { .. }));
-        if !has_percentile
+        if !self.has_percentile()
             && 2 * self.counts.len() < MAX_COUNTERS
             && let Some(job) = self.clone().in_pairs(&guesses, schema)?
         {
@@ -105,6 +105,10 @@ impl Draft<'_> {
             true => self.only_wide(&guesses, schema),
             false => self.singly(&guesses, schema),
         }
+    }
+
+    fn has_percentile(&self) -> bool {
+        self.notes.measures.iter().any(|it| matches!(it.formula, Formula::Percentile { .. }))
     }
 
     /// Each counter of the draft becomes the wide one, so measures keep their columns. `None` if, by earlier rules, a
@@ -138,7 +142,8 @@ impl Draft<'_> {
         let cut = self.add_counter("cut".into(), &Expr::ONE);
         let sample = Sample { cut: Some(self.job.counters[cut].name.clone()), ..Sample::default() };
         let (shares, unit, _) = self.divide_budget(sample, schema)?;
-        let rows = WIDE * guesses.iter().map(|it| it.mean).fold(1.0, f64::max);
+        let rows = if self.has_percentile() { WIDE_IN_BUCKETS } else { WIDE }
+            * guesses.iter().map(|it| it.mean).fold(1.0, f64::max);
         (0..cut).for_each(|at| self.set_cap(at, self.amount(at, rows), &unit));
         self.finished(shares, false)
     }

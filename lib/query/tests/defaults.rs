@@ -462,7 +462,7 @@ fn every_cap_is_affordable_every_day_and_typical_noise_costs_only_the_narrow_cou
                 let caveats = Caveat::of(&job);
                 assert!(
                     !caveats.contains(&Caveat::MayHoldBack)
-                        && caveats.contains(&Caveat::Bounded) != is_paired
+                        && caveats.contains(&Caveat::Bounded) == what.starts_with(&many)
                 );
             }
         }
@@ -499,7 +499,16 @@ fn narrow_counts_never_take_the_pace_that_a_long_jobs_wide_counts_need() {
 fn a_job_is_marked_as_bounded_if_its_bounds_can_cut_what_nothing_measures() {
     for (options, what, is_sampled, is_bounded) in [
         ("", "sender, COUNT(*) AS n FROM warnings GROUP BY 1", true, false),
-        ("", "COUNT(*) AS n, PERCENTILE_CONT(score, 0.5) AS m FROM warnings", true, true),
+        ("", "COUNT(*) AS n, PERCENTILE_CONT(score, 0.5) AS m FROM warnings", true, false),
+        (
+            "",
+            &format!(
+                "{}COUNT(*) FROM warnings",
+                Vec::from_iter((1..8).map(|it| format!("COUNTIF(score > {it}), "))).concat()
+            ),
+            true,
+            true,
+        ),
         (", max_groups_contributed = 1", "COUNT(*) AS n FROM warnings", false, true),
         (", noise = 50", "COUNT(*) AS n FROM warnings", false, true),
         ("", "COUNT(*, noise => 50) AS n FROM warnings", false, true),
@@ -530,12 +539,14 @@ fn a_job_is_marked_as_bounded_if_its_bounds_can_cut_what_nothing_measures() {
 }
 
 #[test]
-fn a_sum_too_large_for_a_wide_cap_gets_a_narrower_one_or_is_marked() {
+fn a_sum_too_large_for_a_wide_cap_gets_a_unit_and_holds_as_many_rows_as_its_count() {
     let form = |epsilon: f64| {
         let job = job(&format!("epsilon = {epsilon}, releases = '1w'"), "AVG(confidence) AS m FROM warnings");
-        (job.counters[0].cap / 499, Caveat::of(&job).contains(&Caveat::Bounded))
+        let unit = job.question.parse::<Question>().unwrap().unit_of(&job.counters[0]);
+        assert!(u64::from(job.counters[0].cap) * unit >= 499 * u64::from(job.counters[1].cap), "{job:?}");
+        (unit > 1, Caveat::of(&job).contains(&Caveat::Bounded))
     };
-    assert!(matches!([4.0, 1.0, 0.2].map(form), [(20..=25, false), (6..20, false), (1..=6, true)]));
+    assert_eq!([4.0, 1.0, 0.2].map(form), [(false, false), (true, false), (true, false)]);
 }
 
 #[test]

@@ -54,10 +54,7 @@ impl Export {
         let mut export = Self { table: Table::default(), query, instalments: Vec::new() };
         let layouts = Vec::from_iter(jobs.iter().map(|job| Layout::of(job, &export.kept(job))));
         let established = layouts.iter().flat_map(|it| &it.established);
-        // The newest column comes after every job's others, which so keep their places.
-        let (newest, added): (Vec<_>, Vec<_>) =
-            layouts.iter().flat_map(|it| &it.added).partition(|it| it.0 == Source::Lacks);
-        for (source, _) in established.chain(added).chain(newest) {
+        for (source, _) in established.chain(layouts.iter().flat_map(|it| &it.added)) {
             export.table.place_of(source);
         }
         Ok(export)

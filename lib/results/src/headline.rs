@@ -18,7 +18,7 @@ const HYPOTHETICAL: f64 = 0.0;
 pub struct Headline {
     check_ins: u64,
     answered: Option<Interval>,
-    /// The largest first. Besides the release's own caveats there are `hours_missed`, `beyond_bounds` and `instalments`.
+    /// The largest first. Besides the release's own caveats there are `hours_missed`, `beyond_bounds` and `lacks:instalments`.
     pub caveats: Vec<SizedCaveat>,
 }
 
@@ -57,10 +57,15 @@ impl ReleaseReport {
             self.share_beyond_bounds(),
             "of the uploads in its worst row",
         ));
-        if self.every_row().any(|row| row.lacks.contains(&Lack::Instalments)) {
-            let name = Lack::Instalments.code().into();
-            caveats.push(SizedCaveat { name, size: None, of: "", rank: LOWER_BOUND });
-        }
+        let awaited = Lack::Instalments
+            .star()
+            .filter(|_| self.every_row().any(|it| it.lacks.contains(&Lack::Instalments)));
+        caveats.extend(awaited.map(|name| SizedCaveat {
+            name: name.into(),
+            size: None,
+            of: "",
+            rank: LOWER_BOUND,
+        }));
         caveats.sort_by(|a, b| b.rank.total_cmp(&a.rank));
         Headline { check_ins: self.coverage.check_ins, answered: self.answered, caveats }
     }

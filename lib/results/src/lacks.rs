@@ -35,22 +35,16 @@ pub enum Lack {
 }
 
 impl Lack {
-    /// Its name in JSON, exports and metrics.
-    pub fn code(self) -> &'static str {
+    /// If tables star a row's rates, averages and percentiles for it, the caveat that stands for the star in other formats. Those
+    /// numbers may be off either way.
+    pub fn star(self) -> Option<&'static str> {
         match self {
-            Self::Hours => "hours",
-            Self::Cohorts => "cohorts",
-            Self::Values => "values",
-            Self::Phones => "phones",
-            Self::Instalments => "instalments",
-            Self::Events => "events",
-            Self::Parts => "parts",
+            Self::Cohorts => Some("lacks:cohorts"),
+            Self::Values => Some("lacks:values"),
+            Self::Instalments => Some("lacks:instalments"),
+            Self::Parts => Some("lacks:parts"),
+            Self::Hours | Self::Phones | Self::Events => None,
         }
-    }
-
-    /// Whether tables star the row's rates, averages and percentiles for it. Those may then be off either way.
-    pub fn is_starred(self) -> bool {
-        matches!(self, Self::Cohorts | Self::Values | Self::Instalments | Self::Parts)
     }
 
     /// What every row lacks, in a result that has `caveat`.
@@ -109,6 +103,16 @@ impl Regions {
     ) -> (Option<PhoneDays>, Option<Interval>) {
         let work_out = || (coverage.phone_days_of(region), coverage.answered_in(region));
         *self.0.entry(region.cloned()).or_insert_with(work_out)
+    }
+}
+
+impl LabelledRow {
+    /// The names of the caveats that it has by itself.
+    pub(crate) fn caveats(&self) -> impl Iterator<Item = &'static str> {
+        self.beyond_bounds
+            .map(|_| "beyond_bounds")
+            .into_iter()
+            .chain(self.lacks.iter().filter_map(|it| it.star()))
     }
 }
 

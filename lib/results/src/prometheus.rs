@@ -13,13 +13,12 @@ use crate::{Context, LabelledRow, Limit, Rate, ReleaseReport, SizedCaveat, full_
 /// Of one release. Every cohort is several series, which Prometheus keeps in memory.
 const MAX_COHORTS: usize = 1000;
 /// The labels that mean something already, here or to Prometheus and the shipped rules.
-const TAKEN_LABELS: [&str; 12] = [
+const TAKEN_LABELS: [&str; 11] = [
     "name",
     "hours",
     "column",
     "subtotal",
     "caveat",
-    "lack",
     "denominator",
     "job",
     "instance",
@@ -28,7 +27,7 @@ const TAKEN_LABELS: [&str; 12] = [
     "severity",
 ];
 /// Each metric's name and help, in the order of the page.
-const METRICS: [(&str, &str); 32] = [
+const METRICS: [(&str, &str); 31] = [
     ("result", "A number of the job's newest release of that many hours."),
     ("result_low", "The lower end of its 95% interval."),
     ("result_high", "The upper end of its 95% interval."),
@@ -41,10 +40,6 @@ const METRICS: [(&str, &str); 32] = [
     ("result_per_1000_low", "The lower end of its 95% interval."),
     ("result_per_1000_high", "The upper end of its 95% interval."),
     ("result_per_1000_at_least", "Is 1 for each that is only a lower bound."),
-    (
-        "result_lacks",
-        "Is 1 for each thing that a cohort's numbers leave out, such as a day's later instalments.",
-    ),
     ("result_partial", "Is 1 for each cohort to which the phones that did not answer would add much."),
     (
         "result_region_answered_ratio",
@@ -182,9 +177,6 @@ impl Samples {
             names().cloned().zip(row.per_1000.iter().copied()),
         );
 
-        for lack in &row.lacks {
-            self.add("result_lacks", &format!("{cohort},lack={}", quoted(lack.code())), [1.0]);
-        }
         self.add("result_partial", cohort, row.partial.then_some(1.0));
         self.add("result_region_answered_ratio", cohort, row.answered.map(|it| it.value));
         self.add(
@@ -192,7 +184,7 @@ impl Samples {
             cohort,
             row.phone_days.map(|it| it.value * SECONDS_IN_A_DAY),
         );
-        self.add("result_caveat", &with_caveat(cohort, "beyond_bounds"), row.beyond_bounds.map(|_| 1.0));
+        row.caveats().for_each(|caveat| self.add("result_caveat", &with_caveat(cohort, caveat), [1.0]));
     }
 
     /// Gives each number's value and ends, and then 1 if it is only a lower bound. Its column's label comes between the others.

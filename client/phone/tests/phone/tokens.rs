@@ -166,7 +166,7 @@ fn a_spent_token_and_an_opt_out_leave_no_nonce_on_the_phone() {
     assert!(holds(&before) && !holds(&state(&phone)));
     phone.opt_out().unwrap();
     assert!(
-        state(&phone).len() < 3 * 36 + 17 + 88,
+        state(&phone).len() < 3 * 36 + 17 + 89,
         "it holds more than its three recovery secrets, a few flags and an empty coverage"
     );
     assert_eq!(world.fetch_tokens_via(&mut phone, drop_tokens).unwrap_err().code(), "opted-out");

@@ -28,8 +28,6 @@ pub(super) enum Source {
     Headline,
     /// 1, in a job whose rates, averages and percentiles are per phone.
     PerPhone,
-    /// What the row lacks, with spaces between.
-    Lacks,
     Dimension {
         name: String,
         kind: Kind,
@@ -167,7 +165,6 @@ impl Layout {
         added.extend(number("answered".into(), Number::Answered, 0, WITH_INTERVAL));
         added.extend([Source::Partial, Source::Limits, Source::Headline].map(|it| (it, 0)));
         added.extend(columns.is_per_phone().then_some((Source::PerPhone, 0)));
-        added.push((Source::Lacks, 0));
         Self { established, added }
     }
 }
@@ -205,14 +202,13 @@ impl<'a> Cells<'a> {
             Source::End => integer(release.slots.end.time()),
             Source::HoursMissed => integer(release.hours_missed.into()),
             Source::Caveats => {
-                let own = row.beyond_bounds.map(|_| "beyond_bounds");
                 // A column of integers cannot hold that label.
                 let labels = release.dimensions.iter().zip(&row.labels);
                 let others = labels.filter(|(name, it)| {
                     self.others.contains(name) && matches!(it, Value::Name(it) if it == OTHER)
                 });
                 let own =
-                    own.map(String::from).into_iter().chain(others.map(|(name, _)| format!("other:{name}")));
+                    row.caveats().map(String::from).chain(others.map(|(name, _)| format!("other:{name}")));
                 text(Vec::from_iter(self.caveats.iter().cloned().chain(own)).join(" "))
             }
             Source::CanAnswer => Cell::Real(release.can_answer?.value),
@@ -221,7 +217,6 @@ impl<'a> Cells<'a> {
             Source::Base => Cell::Real(row.base?.value),
             Source::Partial => flag(row.partial),
             Source::PerPhone => flag(release.per_phone),
-            Source::Lacks => text(Vec::from_iter(row.lacks.iter().map(|it| it.code())).join(" ")),
             Source::Limits => self.limits.clone(),
             Source::Headline => self.headline.clone(),
             Source::Dimension { kind, .. } => match row.labels.get(*at)? {
@@ -286,7 +281,6 @@ impl Source {
             Self::Partial => "partial".into(),
             Self::Limits => "limits".into(),
             Self::Headline => "headline".into(),
-            Self::Lacks => "lacks".into(),
             Self::PerPhone => "per_phone".into(),
             Self::Dimension { name, .. } => name.clone(),
             Self::Number { name, part, .. } => match part {
@@ -300,9 +294,7 @@ impl Source {
 
     pub fn kind(&self) -> Kind {
         match self {
-            Self::JobId | Self::Caveats | Self::Denominator | Self::Limits | Self::Headline | Self::Lacks => {
-                Kind::Text
-            }
+            Self::JobId | Self::Caveats | Self::Denominator | Self::Limits | Self::Headline => Kind::Text,
             Self::Start | Self::End => Kind::Time,
             Self::Subtotal
             | Self::HoursMissed

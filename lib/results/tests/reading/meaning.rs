@@ -137,18 +137,18 @@ fn an_average_of_equal_values_is_that_value_however_much_noise_its_sum_needs() {
 #[test]
 fn a_job_with_no_room_to_send_each_count_twice_cuts_no_side_of_a_rate_or_a_percentile_unseen() {
     let (usual, busy) =
-        ([(9000, scans(2, 100)), (1000, scans(60, 4000))], [(9900, scans(2, 100)), (100, scans(200, 1000))]);
+        ([(9000, scans(2, 100)), (1000, scans(40, 4000))], [(9900, scans(2, 100)), (100, scans(200, 1000))]);
     for (fleet, numbers, truth, width) in [
-        (&usual, format!("AVG(ms) AS x, {SIX_COUNTS}"), 3100.0, 300.0),
-        (&usual, format!("COUNTIF(ms > 500) / COUNT(*) AS x, {SIX_COUNTS}"), 60.0 / 78.0, 0.1),
+        (&usual, format!("AVG(ms) AS x, {SIX_COUNTS}"), 161_800.0 / 58.0, 300.0),
+        (&usual, format!("COUNTIF(ms > 500) / COUNT(*) AS x, {SIX_COUNTS}"), 40.0 / 58.0, 0.1),
         (
             &usual,
             format!("COUNTIF(ms > 500) / (COUNTIF(ms > 500) + COUNTIF(ms <= 500)) AS x, {SIX_COUNTS}"),
-            60.0 / 78.0,
+            40.0 / 58.0,
             0.1,
         ),
-        (&usual, "AVG(ms) AS x, PERCENTILE_CONT(ms, 0.5)".into(), 3100.0, 300.0),
-        (&usual, "AVG(ms), PERCENTILE_CONT(ms, 0.3) AS x".into(), 4000.0, 500.0),
+        (&usual, "AVG(ms) AS x, PERCENTILE_CONT(ms, 0.5)".into(), 161_800.0 / 58.0, 300.0),
+        (&usual, "AVG(ms), PERCENTILE_CONT(ms, 0.4) AS x".into(), 4000.0, 500.0),
         // These phones are over even the wide caps.
         (&busy, format!("AVG(ms) AS x, {SIX_COUNTS}"), 219.8 / 0.398, 5000.0),
         (&busy, "AVG(ms), PERCENTILE_CONT(ms, 0.6) AS x".into(), 1000.0, 5000.0),
@@ -162,7 +162,7 @@ fn a_logged_job_that_cuts_each_side_by_itself_is_marked_in_every_row() {
     for (sql, job) in logged("uneven") {
         let report = released(&job, &[(10_000, scans(12, 1500))], 0);
         assert!(report.headline().to_string().contains("uneven_bounds"), "{sql}: {}", report.headline());
-        assert_eq!(exported(&job, &report)["lacks"], "events parts", "{sql}");
+        assert!(exported(&job, &report)["caveats"].as_str().unwrap().ends_with(" lacks:parts"), "{sql}");
     }
     for (sql, job) in logged("even") {
         assert!(
@@ -258,7 +258,7 @@ fn a_count_that_late_actions_would_raise_is_a_lower_bound_where_phones_leave_the
         ("", "COUNTIF(was_reported) AS x, COUNT(*) AS n FROM warnings", false),
     ] {
         let job = compiled(options, what).unwrap();
-        let report = released(&job, &[(100, events(1, "none", 1))], 0);
+        let report = released(&job, &[(100, events(1, "blocked", 5))], 0);
         assert_eq!(exported(&job, &report)["x_at_least"], i64::from(is_low), "({options}) {what}");
         assert!(
             report.caveats.iter().all(|it| !it.explanation().contains("was_blocked take such actions in"))

@@ -132,7 +132,7 @@ fn labels(labels: &[Value], dimensions: usize) -> impl Iterator<Item = String> {
 }
 
 fn is_partial(lacks: &BTreeSet<Lack>) -> bool {
-    lacks.iter().any(|it| it.is_starred())
+    lacks.iter().any(|it| it.star().is_some())
 }
 
 fn star(is_partial: bool) -> &'static str {

@@ -397,7 +397,7 @@ fn a_rate_or_a_percentile_that_the_caps_have_cut_says_so_though_no_count_is_sele
             "COUNTIF(sender = 'group') / COUNT(*)",
             ["beyond_bounds", " uploads\n", "Beyond bounds: "].as_slice(),
         ),
-        ("PERCENTILE_CONT(score, 0.5)", &["Bounded: "]),
+        ("PERCENTILE_CONT(score, 0.5)", &["beyond_bounds", "Beyond bounds: "]),
     ] {
         write_job(&site, "epsilon = 1", &format!("{what} AS a FROM warnings"));
         let words = site.ok("job try job.sql --events events.csv --scale 1000");

@@ -47,6 +47,13 @@ export const OUTGROWN = {
   meaning: "Some rows may have values that this job does not list. They are in the cohort (other), unless the job or the phone's SDK is from before that.",
 };
 
+/** The mark of a rate, an average or a percentile of a day that late phones are still to send. */
+export const INCOMPLETE = {
+  name: "incomplete",
+  words: "incomplete",
+  meaning: "It is of the phones that have sent this day so far. Late phones may differ, so the truth may be larger or smaller.",
+};
+
 /** The mark of a cohort in which so many uploads were over even the wide caps. */
 export const beyondBounds = (uploads) => ({
   name: "beyond bounds",
@@ -75,7 +82,7 @@ const CUT_SHORT = {
   meaning: "Phones were not offered the job in some of the hours in which they would have sent this day. The counts lack what they had not sent by then.",
 };
 
-const CAVEAT_MARKS = { after_outage: "after an outage", unverified: "unverified" };
+const CAVEAT_MARKS = { after_outage: "after an outage", unverified: "unverified", uneven_bounds: "uneven bounds", off_midnight: "off midnight" };
 
 /** The marks of a release that is out. Each has a `name`, `words` that add any number of hours, and a `meaning`. */
 export const marksOf = (release) => [

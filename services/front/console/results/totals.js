@@ -1,7 +1,7 @@
 // Finds a number in what the front has served. It adds nothing up, and never turns what is unknown into zero.
 
 import { label, parsed } from "../words.js";
-import { OUTGROWN, isRate, look, marksOf, marksOfRow } from "./states.js";
+import { INCOMPLETE, OUTGROWN, isRate, look, marksOf, marksOfRow } from "./states.js";
 
 /** A dimension with more values than this is known only by those that were released. */
 const MAX_SPELLED_OUT = 300;
@@ -93,7 +93,7 @@ export function total(job, release, metric, wanted) {
   const report = sumFor(job, release, wanted);
   const row = report.rows.find(hasLabels(wanted));
   const lacks = (what) => Boolean(row?.lacks?.includes(what));
-  const marks = [...marksOf(release), lacks("values") && OUTGROWN, ...(row ? marksOfRow(report, row) : [])].filter(Boolean);
+  const marks = [...marksOf(release), lacks("values") && OUTGROWN, metric.measure && lacks("instalments") && INCOMPLETE, ...(row ? marksOfRow(report, row) : [])].filter(Boolean);
   if (!row) return { state: "withheld", marks };
   const found = numberIn(report, row, metric);
   if (!found) return { state: metric.measure && !metric.measure.hourly ? "unknown" : "no_estimate", marks };

@@ -47,11 +47,12 @@ fn every_format_tells_a_day_that_lacks_instalments_from_a_final_one() {
         let mut table = Table::default();
         table.add_rows(job, &day).unwrap();
         let row: serde_json::Value = serde_json::from_slice(&table.write(Format::JsonLines)).unwrap();
-        assert_eq!(row["lacks"], if is_marked { "instalments" } else { "" }, "{row}");
-        assert_eq!(day.headline().caveats.iter().any(|it| it.name == "instalments"), is_marked);
+        assert_eq!(row["caveats"], if is_marked { "lacks:instalments" } else { "" }, "{row}");
+        assert_eq!(day.headline().to_string().contains("lacks:instalments"), is_marked);
         let page = Samples::page(&[std::sync::Arc::new(Samples::of(job, &day, 0))]);
-        let is_mark =
-            |it: &str| it.starts_with("tally_result_lacks{") && it.ends_with(",lack=\"instalments\"} 1");
+        let is_mark = |it: &str| {
+            it.starts_with("tally_result_caveat{") && it.ends_with(",caveat=\"lacks:instalments\"} 1")
+        };
         assert_eq!(page.lines().any(is_mark), is_marked, "{page}");
     }
 }
