@@ -38,5 +38,5 @@ Noise adds ±252 to a region at epsilon 1. In a trial of 40 million phones the l
 
 ## Left out
 - **Grouping by an event's column** needs a counter for each value. **`GROUP BY step`** would name several cohorts in an upload, at more noise than a count for each step.
-- **A phone's cohort is that of each upload.** If its model changes between two steps, they are in different cohorts. Keeping the first would store its columns for each job.
+- **A phone in two cohorts.** It counts once in a release, in the cohort of its first step. It used to be that of each upload: see [AS4](bugs/as4-steps-in-the-wrong-cohort.md).
 - **An exact count of late actions.** A step can only be taken, so it cannot take back a `none` any more than [a counter can](bugs/kd3-late-actions.md). And the place of a row that comes back, among those of its own day, is gone. So such jobs keep the caveat `late_actions`.

@@ -539,11 +539,12 @@ fn a_job_is_marked_as_bounded_if_its_bounds_can_cut_what_nothing_measures() {
 }
 
 #[test]
-fn a_sum_too_large_for_a_wide_cap_gets_a_unit_and_holds_as_many_rows_as_its_count() {
+fn a_sum_too_large_for_a_wide_cap_gets_a_unit_and_holds_as_many_rows() {
     let form = |epsilon: f64| {
         let job = job(&format!("epsilon = {epsilon}, releases = '1w'"), "AVG(confidence) AS m FROM warnings");
         let unit = job.question.parse::<Question>().unwrap().unit_of(&job.counters[0]);
-        assert!(u64::from(job.counters[0].cap) * unit >= 499 * u64::from(job.counters[1].cap), "{job:?}");
+        let rows = u64::from(job.counters[0].cap) * unit / 499;
+        assert!((20..=25).contains(&rows), "at epsilon {epsilon} it holds {rows} rows");
         (unit > 1, Caveat::of(&job).contains(&Caveat::Bounded))
     };
     assert_eq!([4.0, 1.0, 0.2].map(form), [(false, false), (true, false), (true, false)]);

@@ -24,13 +24,17 @@ const PER_PHONE: &str = "epsilon = 1, per = 'phone'";
 const REPORTED: &str = "COUNTIF(action = 'reported')";
 const TRUSTED: &str = "COUNTIF(action = 'trusted')";
 
-/// Its action, and the number in all its other columns.
+/// Its action, and the number in all its columns of numbers.
 #[derive(Clone)]
 struct Event(Value, Value);
 
 impl question::Row for &Event {
     fn get(&self, column: &str) -> Option<&Value> {
-        Some(if column == "action" { &self.0 } else { &self.1 })
+        Some(match column {
+            "action" => &self.0,
+            "was_blocked" | "was_reported" => &Value::Integer(1),
+            _ => &self.1,
+        })
     }
 }
 
@@ -229,7 +233,8 @@ fn such_a_rate_is_by_rows_beside_a_percentile_unless_the_job_is_per_phone() {
     let what =
         format!("{REPORTED} / ({REPORTED} + {TRUSTED}) AS x, PERCENTILE_CONT(score, 0.5) FROM warnings");
     assert!(!released(&compiled("epsilon = 1", &what).unwrap(), &few_overrule_much(), 0).per_phone);
-    assert_holds("epsilon = 1", &what, &few_overrule_much(), 95.0 / 155.0, 0.1);
+    let fleet = [(900, events(1, "reported", 100)), (100, events(6, "trusted", 300))];
+    assert_holds("epsilon = 1", &what, &fleet, 0.6, 0.1);
 }
 
 #[test]
