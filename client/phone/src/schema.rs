@@ -221,6 +221,21 @@ impl Schema {
         Ok(additions)
     }
 
+    /// Fails unless each list of names begins with that of an `earlier` schema. A phone knows its app's earlier lists only by their
+    /// lengths, so it would take their rows for those of an app that lacked a name, and leave them out of jobs.
+    pub fn check_order_after(&self, earlier: &Self) -> Result<(), SchemaError> {
+        let is_moved = |old: &&Column| match (&old.values, self.columns.iter().find(|it| it.name == old.name))
+        {
+            (Values::Names(before), Some(Column { values: Values::Names(names), .. })) => {
+                !names.starts_with(before)
+            }
+            _ => false,
+        };
+        let rule = "must keep its values in their order; add new ones at the end";
+        let moved = earlier.columns.iter().filter(|it| !it.is_built_in).find(is_moved);
+        moved.map_or(Ok(()), |it| Err(SchemaError::Column(it.name.clone(), rule)))
+    }
+
     /// A number that rises with every table, column and value that is declared. A schema only grows, so of two that one
     /// deployment has had, the smaller is the older.
     pub fn size(&self) -> i64 {

@@ -164,8 +164,11 @@ impl Caveat {
     /// For each column of `job`, whether its [late actions](Self::LateActions) or its [hours](Self::OffMidnight) make it only a lower bound.
     pub fn short_columns(job: &Job) -> Vec<bool> {
         let Ok(question) = job.question.parse::<Question>() else { return vec![false; job.columns()] };
-        // With more steps, the phones that upload twice can make up for those that do not upload.
-        let lacks_phones = is_off_midnight(job, &question) && question.steps.len() == 1;
+        // A phone that checks in before 03:00 keeps yesterday for its actions, and then sends two days to one daily release.
+        let skips_days =
+            crate::steps::read_actions(job, &question) && job.releases.iter().any(|it| it.length == 24);
+        // With more steps, the phones that send two days can make up for those that send none.
+        let lacks_phones = (is_off_midnight(job, &question) || skips_days) && question.steps.len() == 1;
         [false].into_iter().chain(late::short_counters(job, &question)).map(|it| it || lacks_phones).collect()
     }
 

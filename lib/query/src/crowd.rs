@@ -8,7 +8,10 @@ use rand::{
     distr::{Distribution, weighted::WeightedIndex},
 };
 
-use crate::{Column, Fleet, Schema, Subject};
+use crate::{Column, Fleet, Schema, Subject, Values};
+
+/// In a column's [tail](Crowd::with_tails), a run has one value for every so many before it.
+const PART_IN_A_RUN: u64 = 50;
 
 /// The phones of a [`Fleet`] that records what a [`Schema`] describes.
 pub struct Crowd {
@@ -45,6 +48,9 @@ struct Events {
 }
 
 impl Crowd {
+    /// Trials and plans draw only so many of a column's values, from the first on.
+    pub const MOST_VALUES: u64 = 1_000_000;
+
     /// It lists every value of every column, so make one and share it.
     pub fn new(schema: &Schema, fleet: &Fleet) -> Self {
         Self::with_commonest(u64::MAX, schema, fleet)
@@ -53,6 +59,16 @@ impl Crowd {
     /// With only the first `most` values of each column, or as many as the schema expects to occur. To draw a whole
     /// [`phone`](Self::phone), `most` must be above [`phone::MAX_WARNINGS`].
     pub fn with_commonest(most: u64, schema: &Schema, fleet: &Fleet) -> Self {
+        Self::of([most; 2], schema, fleet)
+    }
+
+    /// The same, but a few larger integers of each column stand for the rest of its [`MOST_VALUES`](Self::MOST_VALUES). So its
+    /// sums are like a trial's, and it is quick to make.
+    pub(crate) fn with_tails(most: u64, schema: &Schema, fleet: &Fleet) -> Self {
+        Self::of([most, Self::MOST_VALUES], schema, fleet)
+    }
+
+    fn of(most: [u64; 2], schema: &Schema, fleet: &Fleet) -> Self {
         let sources = |table: &str, wanted: &dyn Fn(&Subject) -> bool| -> Vec<_> {
             schema
                 .columns(table)
@@ -116,13 +132,28 @@ impl<'a> PhoneDay<'a> {
 }
 
 impl Source {
-    fn of(column: &Column, skew: f64, most: u64) -> Self {
-        let zipf = (1..=column.values.size().min(most)).map(|rank| (rank as f64).powf(-skew));
-        let weights: Vec<_> = if column.expect.is_empty() { zipf.collect() } else { column.expect.clone() };
-        let (first, last) = column.values.ends();
+    /// It has each of so many `listed` values, and then runs of integers until so many are `reached`.
+    fn of(column: &Column, skew: f64, [listed, reached]: [u64; 2]) -> Self {
+        let (size, (first, last)) = (column.values.size(), column.values.ends());
+        let zipf = |rank: u64| (rank as f64).powf(-skew);
+        let mut weights = if column.expect.is_empty() {
+            (1..=size.min(listed)).map(zipf).collect()
+        } else {
+            column.expect.clone()
+        };
+        let mut numbers = Vec::from_iter((first..=last).take(weights.len()));
+        if column.expect.is_empty() && matches!(column.values, Values::Range { .. }) {
+            let (mut passed, end) = (size.min(listed), size.min(reached));
+            while passed < end {
+                let run = passed.div_ceil(PART_IN_A_RUN).min(end - passed);
+                numbers.push(first.saturating_add_unsigned(passed + run / 2));
+                weights.push(run as f64 * zipf(1 + passed + run / 2));
+                passed += run;
+            }
+        }
         Self {
             name: column.name.clone(),
-            values: (first..=last).take(weights.len()).map(|number| column.values.value(number)).collect(),
+            values: numbers.into_iter().map(|number| column.values.value(number)).collect(),
             commonest: (0..weights.len()).max_by(|a, b| weights[*a].total_cmp(&weights[*b])).unwrap_or(0),
             chances: WeightedIndex::new(weights).expect("a schema's weights are sound"),
         }

@@ -46,7 +46,7 @@ pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fle
         return Some(Cut { counter: None, kept: 1.0 });
     }
     let job = job.clone().check_for(true).ok()?;
-    let crowd = Crowd::with_commonest(VALUES.max(phone::MAX_WARNINGS + 1) as u64, schema, fleet);
+    let crowd = Crowd::with_tails(VALUES.max(phone::MAX_WARNINGS + 1) as u64, schema, fleet);
     let (work_of, mut dice) = (counting_work(&job, question, schema), ChaCha8Rng::seed_from_u64(0));
     let (mut sums, mut phones, mut work) = (vec![Sums::default(); job.counters.len().max(1)], 0, 0);
     while phones < PHONES && work < MAX_WORK {

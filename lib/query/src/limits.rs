@@ -28,7 +28,7 @@ pub struct Limit {
     /// If the job groups by it, whether each such dimension has a position for other values.
     #[serde(skip)]
     has_other: Option<bool>,
-    /// Whether it counts a day's events, and its range is the cap that `per = 'phone'` gave its sums.
+    /// Whether it counts a day's events, and its range is the most that it holds, or the cap that `per = 'phone'` gave its sums.
     #[serde(skip)]
     pub(crate) is_capped: bool,
 }
@@ -109,17 +109,18 @@ impl Limit {
             has_other: grouped.iter().filter(|it| it.0 == *name).map(|it| it.1).min(),
             is_capped: false,
         };
-        let capped =
-            job.counters.iter().filter(|_| notes.per_phone && question.from == CHECK_INS).filter_map(|it| {
-                let adds = question.select.get(&it.name)?;
-                let (name, to) = (column(adds)?, i64::from(it.cap));
-                let range = Some(Ends { from: 0, to });
-                (is_built_in(name) && to < ends(adds, &notes).1).then(|| Self {
-                    range,
-                    is_capped: true,
-                    ..limit(&name)
-                })
-            });
+        let capped = job.counters.iter().filter(|_| question.from == CHECK_INS).filter_map(|it| {
+            let adds = question.select.get(&it.name)?;
+            let (name, most) = (column(adds).filter(|it| is_built_in(it))?, ends(adds, &notes).1);
+            let to = i64::from(it.cap).saturating_mul(question.unit_of(it).try_into().ok()?).min(most);
+            // A check-in counts no more of a table's events than the column holds, however many it carries.
+            let is_capped = if to < most {
+                notes.per_phone
+            } else {
+                name.ends_with("_seen") && !notes.ranges.contains_key(name)
+            };
+            is_capped.then(|| Self { range: Some(Ends { from: 0, to }), is_capped, ..limit(&name) })
+        });
         let mut all = Vec::from_iter(integers.iter().map(limit).chain(capped));
         all.sort_by(|a, b| a.column.cmp(&b.column));
         all.dedup();
@@ -130,6 +131,11 @@ impl Limit {
     pub fn explanation(&self) -> String {
         let column = &self.column;
         let first = match self.range {
+            Some(Ends { to, .. }) if self.is_capped && to == phone::MAX_WARNINGS as i64 => {
+                format!(
+                    "Limit: a check-in adds at most {to} of {column} to sums and averages, however many it carries."
+                )
+            }
             Some(Ends { to, .. }) if self.is_capped => format!(
                 "Limit: a phone adds at most {to} of {column} a day to sums and averages. LEAST({column}, N) sets another limit."
             ),

@@ -82,7 +82,7 @@ fn margins(job: &Job, schema: &Schema, fleet: &Fleet) -> Option<Vec<Option<f64>>
 /// What an upload that names a cohort adds to each of its columns, on average.
 fn mean_cell(job: &Job, question: &Question, schema: &Schema, fleet: &Fleet) -> Option<Vec<f64>> {
     let job = with_short_lists(job).check_for(false).ok()?;
-    let crowd = Crowd::with_commonest(VALUES.max(phone::MAX_WARNINGS + 1) as u64, schema, fleet);
+    let crowd = Crowd::with_tails(VALUES.max(phone::MAX_WARNINGS + 1) as u64, schema, fleet);
     let (work_of, mut dice) = (counting_work(&job, question, schema), ChaCha8Rng::seed_from_u64(0));
     let (mut sums, mut work) = (vec![0.0; job.columns()], 0);
     while sums[0] < PHONES.into() && work < MAX_WORK / 4 {

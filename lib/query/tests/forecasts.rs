@@ -326,3 +326,28 @@ fn a_paused_job_counts_towards_the_shared_limit_only_on_the_days_when_it_was_off
         }
     }
 }
+
+fn plan_for_a_column_up_to(most: u64, what: &str) -> query::Plan {
+    let schema =
+        format!("column = [{{ name = 'x', of = 'warnings', from = 0, to = {most} }}]").parse().unwrap();
+    let sql =
+        format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, per = 'phone') {what} FROM warnings");
+    plan(&compile("a", &sql, &schema, Slot(0)).unwrap(), &schema, &Fleet::default()).unwrap()
+}
+
+#[test]
+fn a_plan_draws_a_wide_columns_values_as_a_trial_does() {
+    // With a skew of 1, the mean of n values is about n / ln n. The noise grows with n, so the margin's share only with ln n.
+    let [narrow, wide] =
+        [1000, 1_000_000].map(|most| plan_for_a_column_up_to(most, "AVG(x)").widths[0].margin.unwrap());
+    assert!((1.0..3.0).contains(&(wide / narrow)), "±{narrow} and ±{wide}");
+}
+
+#[test]
+fn a_cohort_of_the_size_that_a_plan_asks_for_appears_though_its_values_are_in_every_class() {
+    let [count, median] = ["COUNT(*)", "PERCENTILE_CONT(x, 0.5)"].map(|it| plan_for_a_column_up_to(5000, it));
+    let release = &median.releases[0];
+    // The column has six classes.
+    assert!(release.smallest_likely_cohort / 6 > release.threshold, "{release:?}");
+    assert!(median.to_string().contains("classes") && !count.to_string().contains("classes"), "{median}");
+}

@@ -129,7 +129,11 @@ impl Answers {
 
     /// The share that answered, if anything is known of it.
     pub(crate) fn share(&self) -> Option<Interval> {
-        self.assumed().filter(|_| self.unknown < self.check_ins && self.is_in_use())
+        let share = self.assumed().filter(|_| self.unknown < self.check_ins && self.is_in_use())?;
+        // The lower end allows for none of the unknown, and the best guess is that they are like the rest.
+        let in_doubt = if self.doubts.is_empty() { 0 } else { self.unknown };
+        let value = share.value * (self.check_ins as f64 / (self.check_ins - in_doubt) as f64);
+        Some(Interval { value: value.min(share.high), ..share })
     }
 
     /// The least share that intervals allow for, in a row whose region has a share of its `own` or has not.
@@ -201,4 +205,17 @@ pub(crate) fn is_partial(Interval { low, high, .. }: Interval) -> bool {
 pub(crate) fn are_notable_in(count: Interval, share: Interval) -> bool {
     let missing = count.value * (1.0 - share.high) / share.high;
     is_partial(share) && missing > OF_MARGIN * (count.high - count.value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_best_guess_at_a_sums_share_is_that_of_its_measured_hours() {
+        let unmeasured = Answers::unknown(3000, None).doubting(vec![Caveat::OlderSdks]);
+        let share =
+            Answers::sum(&[unmeasured, Answers::between(6000, exactly(5400.0), None)]).share().unwrap();
+        assert_eq!([share.low, share.value, share.high].map(|it| (100.0 * it).round()), [60.0, 90.0, 100.0]);
+    }
 }

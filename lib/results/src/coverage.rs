@@ -172,6 +172,8 @@ impl Coverage {
             let shared = part.hourly.iter().filter_map(|(hour, count)| sum.hourly.insert(*hour, *count));
             sum.check_ins = shared.fold(part.check_ins, u64::saturating_sub).saturating_add(sum.check_ins);
         }
+        let asked = parts.clone().map(Self::asked).fold(0, u64::saturating_add);
+        sum.check_ins_missed = sum.check_ins.saturating_sub(asked);
         if let [only] = parts.clone().collect::<Vec<_>>()[..] {
             sum.check_ins_before = only.check_ins_before;
         }
@@ -185,6 +187,11 @@ impl Coverage {
             sum.phone_days = sum.of_fleet();
         }
         sum
+    }
+
+    /// The check-ins of the hours that its job did not miss.
+    pub(crate) fn asked(&self) -> u64 {
+        self.check_ins.saturating_sub(self.check_ins_missed)
     }
 
     /// Those of the phones that answered in a `region`, or in the whole fleet, if they are measured.

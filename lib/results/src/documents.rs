@@ -46,6 +46,9 @@ pub struct ReleaseReport {
     pub columns: Vec<Column>,
     /// A cohort appears only if its noisy count of uploads reaches this.
     pub threshold: u64,
+    /// Whether that holds for each class of its percentiles' values, and not for the cohort as a whole.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_classes: bool,
     /// What each row's measures are: the rates, averages, percentiles and arithmetic that the job selected.
     pub measures: Vec<Measure>,
     /// How many of the job's cohorts are not among the rows. Their counts are unknown, not zero. `None` for a job that
@@ -171,7 +174,7 @@ pub struct Coverage {
     /// The check-ins of each hour, so that a sum has none twice.
     #[serde(skip)]
     pub hourly: BTreeMap<Slot, u64>,
-    /// Those of the hours that its job missed. It is 0 in a sum of releases.
+    /// Those of the hours that its job missed.
     #[serde(skip)]
     pub check_ins_missed: u64,
     /// Whether its job gets a day [only after its actions](query::days::awaits_actions).

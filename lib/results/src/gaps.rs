@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use protocol::Slots;
-use query::Caveat;
+use protocol::{CheckedJob, Slot, Slots};
+use query::{Caveat, days::ByDay};
 
-use crate::{ReleaseStanding, ReleaseSummary, Selection};
+use crate::{ReleaseReport, ReleaseStanding, ReleaseSummary, Selection};
 
 /// What a sum lacks of its period.
 pub(crate) struct Gaps {
@@ -48,6 +48,35 @@ impl Gaps {
             .iter()
             .map(|(&standing, &hours)| Caveat::MissingReleases { standing: standing.into(), hours })
     }
+}
+
+impl ReleaseReport {
+    /// From the first hour that is in this sum of `releases` to the last. Its `slots` also have those that it lacks at either end.
+    pub fn summed(&self, releases: &[(&CheckedJob, &Self)]) -> Slots {
+        // A sum by the day of the event has the days of those, and not of its releases.
+        let asked = releases.iter().filter(|(job, it)| it.was_asked() && ByDay::of(job).is_none());
+        asked.map(|(_, it)| it.slots).reduce(spanning).unwrap_or(self.slots)
+    }
+}
+
+/// The hours of a `selection` before its job's first release and after its last, whether those are among `releases` or `not_out`,
+/// as releases that were not collected. Hours too few to hold the start of such a release were not asked for.
+pub(crate) fn beyond_the_job(
+    releases: &[(&CheckedJob, &ReleaseReport)],
+    not_out: &[ReleaseSummary],
+    Selection { from, to, .. }: Selection,
+) -> Vec<ReleaseSummary> {
+    let all = releases.iter().map(|it| it.1.slots).chain(not_out.iter().map(|it| it.slots)).reduce(spanning);
+    let Some((all, &(job, first))) = all.zip(releases.first().filter(|it| ByDay::of(it.0).is_none())) else {
+        return Vec::new();
+    };
+    let before = from.map(|it| Slots { start: Slot(it), end: all.start });
+    let before = before.filter(|it| it.start.plus(first.slots.len()) <= it.end);
+    let after = to.map(|it| Slots { start: all.end, end: Slot(it) }).filter(|it| it.start < it.end);
+    let (share, standing) = (privacy::Fraction::ONE, ReleaseStanding::NotCollected);
+    let missed =
+        |slots: Slots| ReleaseSummary { job: job.id(), slots, share, standing, hours_missed: slots.len() };
+    before.into_iter().chain(after).map(missed).collect()
 }
 
 /// From the earlier start to the later end.

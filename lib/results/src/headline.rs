@@ -16,7 +16,8 @@ const HYPOTHETICAL: f64 = 0.0;
 /// Who answered a release, and its largest caveat. `Display` gives the line.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Headline {
-    check_ins: u64,
+    /// Those of the hours in which the job was asked. `None` if no phone checked in at all.
+    check_ins: Option<u64>,
     answered: Option<Interval>,
     /// The largest first. Besides the release's own caveats there are `hours_missed`, `beyond_bounds` and `lacks:instalments`.
     pub caveats: Vec<SizedCaveat>,
@@ -67,7 +68,8 @@ impl ReleaseReport {
             rank: LOWER_BOUND,
         }));
         caveats.sort_by(|a, b| b.rank.total_cmp(&a.rank));
-        Headline { check_ins: self.coverage.check_ins, answered: self.answered, caveats }
+        let check_ins = (self.coverage.check_ins > 0).then(|| self.coverage.asked());
+        Headline { check_ins, answered: self.answered, caveats }
     }
 
     fn share_beyond_bounds(&self) -> f64 {
@@ -111,9 +113,10 @@ fn rank(caveat: &Caveat, size: Option<f64>) -> f64 {
 
 impl fmt::Display for Headline {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let check_ins = self.check_ins;
+        let check_ins = self.check_ins.unwrap_or(0);
         match self.answered.map(|it| [it.value, it.low, it.high].map(percent)) {
-            _ if check_ins == 0 => write!(f, "No phone checked in."),
+            _ if self.check_ins.is_none() => write!(f, "No phone checked in."),
+            _ if check_ins == 0 => write!(f, "No phone was asked."),
             None => write!(f, "An unknown share of {check_ins} check-ins answered."),
             Some([value, low, high]) if low == high => {
                 write!(f, "{value} of {check_ins} check-ins answered.")

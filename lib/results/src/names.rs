@@ -9,6 +9,11 @@ pub const PER_PHONE: &str = "Per phone: in rates, averages and percentiles each 
                              that weight. Counts are of all rows.";
 
 impl ReleaseReport {
+    /// What follows the number of uploads under which a cohort is withheld, in a sentence.
+    pub fn threshold_applies(&self) -> &'static str {
+        if self.has_classes { " in each class of their percentiles' values" } else { "" }
+    }
+
     /// What a table for people calls one of its measures.
     pub fn heading_of(&self, measure: &Measure) -> String {
         let is_weighted = match &measure.formula {

@@ -7,7 +7,10 @@ use protocol::{CheckedJob, Day, Slot, Slots};
 use query::days::ByDay;
 use serde::{Deserialize, Serialize};
 
-use crate::{Lack, ReleaseReport, ReleaseSummary, Selection, sums::asks_the_same};
+use crate::{
+    Lack, ReleaseReport, ReleaseSummary, Selection,
+    sums::{asks_the_same, sum_of_term},
+};
 
 /// A length of the calendar.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +28,9 @@ pub struct PeriodSum<Sum> {
     pub period: Slots,
     /// Whether the sum has all its hours, and no others.
     pub is_whole: bool,
+    /// See [`ReleaseReport::summed`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summed: Option<Slots>,
     /// `None` if none of its releases is out.
     pub sum: Option<Sum>,
 }
@@ -98,7 +104,7 @@ impl Period {
 impl Part<'_> {
     /// Its [`sum`](super::sum), by these dimensions.
     pub fn sum(&self, by: Option<&[String]>) -> Result<PeriodSum<ReleaseReport>, super::SumError> {
-        let sum = match super::sum(&self.releases, &self.not_out, by, self.selection) {
+        let sum = match sum_of_term(&self.releases, &self.not_out, by, self.selection) {
             Err(super::SumError::Nothing) => None,
             sum => Some(sum?),
         };
@@ -109,7 +115,8 @@ impl Part<'_> {
                 || lacks.any(|it| matches!(it, Lack::Hours | Lack::Instalments))
         };
         let is_whole = sum.as_ref().is_some_and(|it| it.slots == self.period && !lacks_time(it));
-        Ok(PeriodSum { period: self.period, is_whole, sum })
+        let summed = sum.as_ref().map(|it| it.summed(&self.releases));
+        Ok(PeriodSum { period: self.period, is_whole, summed, sum })
     }
 }
 

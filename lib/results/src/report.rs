@@ -92,6 +92,7 @@ pub fn label_rows(
         dimensions: columns.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
         columns: columns.described(&scheduled.calibration.variances),
         threshold: scheduled.calibration.threshold,
+        has_classes: columns.classes().is_some(),
         measures: Vec::new(),
         withheld: None,
         is_ordered: false,
@@ -417,7 +418,9 @@ impl ReleaseReport {
         if self.coverage.is_after_outage()
             && Caveat::depends_on_backlog(job)
             && (self.coverage.denominator == Denominator::CheckIns && self.coverage.phone_days.is_none()
-                || Notes::of(job).measures.iter().any(is_hourly))
+                || Notes::of(job).measures.iter().any(is_hourly)
+                // A phone adds to a mean once in an upload, whatever time that covers.
+                || job.question.parse().is_ok_and(|it: Question| it.has_means()))
         {
             self.caveats.push(Caveat::AfterOutage);
         }

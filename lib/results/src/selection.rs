@@ -97,12 +97,13 @@ impl SumQuery {
     ) -> Result<Vec<PeriodSum<Presented>>, BadQuery> {
         let mut sums = Vec::new();
         for part in period.divide(&Vec::from_iter(releases), not_out, self.selection) {
-            let PeriodSum { period, is_whole, sum } = part.sum(self.by.as_deref()).map_err(BadQuery::new)?;
+            let PeriodSum { period, is_whole, summed, sum } =
+                part.sum(self.by.as_deref()).map_err(BadQuery::new)?;
             let cohorts = self.compare.as_ref().map(|_| part.sum(None)).transpose().map_err(BadQuery::new)?;
             let cohorts = cohorts.and_then(|it| it.sum);
             let present =
                 |sum| Presented::new(part.releases[0].0, sum, self.compare.as_ref(), cohorts.as_ref());
-            sums.push(PeriodSum { period, is_whole, sum: sum.map(present).transpose()? });
+            sums.push(PeriodSum { period, is_whole, summed, sum: sum.map(present).transpose()? });
         }
         Ok(sums)
     }

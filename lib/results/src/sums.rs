@@ -15,7 +15,7 @@ use question::{Formula, Notes, Term, Value};
 use crate::{
     Coverage, LabelledRow, Lack, Per, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
     coverage::least,
-    gaps::{Gaps, spanning},
+    gaps::{Gaps, beyond_the_job, spanning},
     instalments::{Completion, Instalments},
     lacks::{Exposure, Regions},
     noisy::Reader,
@@ -51,6 +51,16 @@ struct Sum<'a> {
 /// The sum of `releases`, which do not overlap, by the dimensions named in `by`, or else by all of them. If their job
 /// counts by the day of the event, it is of the days in `selection`. The other releases of that selection are `not_out`.
 pub fn sum(
+    releases: &[(&CheckedJob, &ReleaseReport)],
+    not_out: &[ReleaseSummary],
+    by: Option<&[String]>,
+    selection: Selection,
+) -> Result<ReleaseReport, SumError> {
+    sum_of_term(releases, &[not_out, &beyond_the_job(releases, not_out, selection)].concat(), by, selection)
+}
+
+/// The same, of only those hours of `selection` in which the job was to run.
+pub(crate) fn sum_of_term(
     releases: &[(&CheckedJob, &ReleaseReport)],
     not_out: &[ReleaseSummary],
     by: Option<&[String]>,
@@ -92,7 +102,14 @@ pub fn sum(
     let mut weighted_by: Vec<_> = additive.flat_map(Term::dimensions).map(String::from).collect();
     weighted_by.retain(|name| first.dimensions.contains(name) && !is_kept(name));
     let finer = (!weighted_by.is_empty())
-        .then(|| sum(releases, not_out, Some(&[weighted_by, report.dimensions.clone()].concat()), selection))
+        .then(|| {
+            sum_of_term(
+                releases,
+                not_out,
+                Some(&[weighted_by, report.dimensions.clone()].concat()),
+                selection,
+            )
+        })
         .transpose()?;
     let weighted = finer.as_ref().map(|it| add_measures(it, &report.dimensions)).unwrap_or_default();
     // A subtotal has the withheld cohorts, but not their weights.
@@ -156,9 +173,9 @@ impl Adding<'_> {
             // A day goes by the release of its first instalment.
             let period = Slots::starting(report.slots.start.plus(24), report.slots.len());
             let firsts = reports.filter(|it| period.covers(it.slots));
-            let Coverage { check_ins, answers, measurements, .. } =
+            let Coverage { check_ins, check_ins_missed, answers, measurements, .. } =
                 Coverage::sum(firsts.clone().map(|it| &it.coverage));
-            report.coverage.check_ins = check_ins;
+            (report.coverage.check_ins, report.coverage.check_ins_missed) = (check_ins, check_ins_missed);
             if check_ins > 0 {
                 (report.coverage.answers, report.coverage.measurements) = (answers, measurements);
             }

@@ -240,26 +240,37 @@ async fn sum(Sum { job, range, by, per, compare, json, target }: Sum) -> Result<
     let (job, _) = *releases.last().ok_or(results::SumError::Nothing)?;
     let ends = releases.iter().map(|(_, it)| (it.job, it.slots.end)).collect();
     warn_if_held_back(&target, &verifying, &series, ends).await?;
-    let in_words = |report: &ReleaseReport, what: String| {
+    let in_words = |report: &ReleaseReport, slots, what: String| {
         let table = compare.as_ref().map_or_else(|| Ok(as_table(report)), |it| it.table(report))?;
-        anyhow::Ok(format!("{}, {}: {what}\n\n{table}\n", one_line(&job.name), period(report.slots)))
+        anyhow::Ok(format!("{}, {}: {what}\n\n{table}\n", one_line(&job.name), period(slots)))
     };
     let Some(per) = per else {
         let report = results::sum(&releases, &not_out, by.as_deref(), range.into())?;
         if json {
             return output::json(&Presented::of(releases[0].0, report));
         }
-        return print_sums(&in_words(&report, format!("the sum of {} release(s)", releases.len()))?, job);
+        return print_sums(
+            &in_words(
+                &report,
+                report.summed(&releases),
+                format!("the sum of {} release(s)", releases.len()),
+            )?,
+            job,
+        );
     };
     let (mut documents, mut tables) = (Vec::new(), Vec::new());
     for part in per.divide(&releases, &not_out, range.into()) {
-        let PeriodSum { period: slots, is_whole, sum } = part.sum(by.as_deref())?;
+        let PeriodSum { period: slots, is_whole, summed, sum } = part.sum(by.as_deref())?;
         tables.push(match &sum {
-            Some(sum) => in_words(sum, format!("{}a whole {per}", if is_whole { "" } else { "not " }))?,
+            Some(sum) => in_words(
+                sum,
+                summed.unwrap_or(slots),
+                format!("{}a whole {per}", if is_whole { "" } else { "not " }),
+            )?,
             None => format!("{}, {}: no release is out\n", one_line(&job.name), period(slots)),
         });
         let sum = sum.map(|it| Presented::of(part.releases[0].0, it));
-        documents.push(PeriodSum { period: slots, is_whole, sum });
+        documents.push(PeriodSum { period: slots, is_whole, summed, sum });
     }
     if json { output::json(&documents) } else { print_sums(&tables.join("\n"), job) }
 }

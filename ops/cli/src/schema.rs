@@ -37,8 +37,10 @@ async fn apply((text, schema): (String, Schema), target: &Target) -> Result<()> 
     let deployment = target.folder.open()?;
     deployment.ledger().context("only the operator, who has admin/, can change the schema")?;
     let replace = |config: &mut Configuration| {
-        let before = std::mem::replace(&mut config.document.schema, text.clone());
-        schema.additions_to(&before.parse()?).context("jobs and apps may rely on all that the schema has")
+        let before = std::mem::replace(&mut config.document.schema, text.clone()).parse()?;
+        let additions =
+            schema.additions_to(&before).and_then(|it| schema.check_order_after(&before).map(|()| it));
+        additions.context("jobs and apps may rely on all that the schema has")
     };
     let (additions, path) = (deployment.configure(replace).await?, deployment.schema_path());
     // It may be a link to the app's own copy.

@@ -35,12 +35,24 @@ struct Measured {
     event: Zeroizing<Vec<u8>>,
 }
 
+/// Which equal event's row an event may share.
+#[derive(Clone, Copy)]
+enum Reach {
+    /// Only the one just before it, which keeps the order of events.
+    Neighbour,
+    Oldest,
+}
+
 impl Rows {
     /// Brings the rows within their bounds, by the steps that lose least first.
     pub fn make_way(&mut self) {
-        let measured: Vec<_> = self.rows.iter().map(Row::measure).collect();
-        if let Some((bytes, rows)) = self.excess(&measured) {
-            let mut sizes = self.fold(&measured, bytes, rows);
+        let mut measured: Vec<_> = self.rows.iter().map(Row::measure).collect();
+        for reach in [Reach::Neighbour, Reach::Oldest] {
+            let Some((bytes, rows)) = self.excess(&measured) else { return };
+            measured = self.fold(measured, reach, bytes, rows);
+        }
+        if self.excess(&measured).is_some() {
+            let mut sizes = Vec::from_iter(measured.iter().map(|it| it.size));
             self.forget_names(&mut sizes, PROMISED_NAMES);
             self.drop_idle(&mut sizes);
             self.forget_names(&mut sizes, MIN_NAMES);
@@ -61,17 +73,18 @@ impl Rows {
             .then_some((bytes.saturating_sub(MAX_WARNINGS_BYTES), rows))
     }
 
-    /// Has equal events share the row of the oldest, which loses none of them. It folds no more than it must, since it changes their order.
-    /// Returns the size of each row that is left.
+    /// Has equal events share a row, which loses none of them. It folds no more than it must. Returns each row that is left, measured.
     fn fold(
         &mut self,
-        measured: &[Measured],
+        measured: Vec<Measured>,
+        reach: Reach,
         mut excess_bytes: usize,
         mut excess_rows: BTreeMap<String, usize>,
-    ) -> Vec<usize> {
-        let mut firsts = HashMap::with_capacity(measured.len());
+    ) -> Vec<Measured> {
+        let (mut firsts, mut before) = (HashMap::new(), None);
         let (mut kept, mut sizes) = (Vec::<Row>::with_capacity(measured.len()), Vec::new());
-        for (row, Measured { size, event }) in self.rows.drain(..).zip(measured) {
+        let mut is_kept = Vec::with_capacity(measured.len());
+        for (row, Measured { size, event }) in self.rows.drain(..).zip(&measured) {
             let excess_rows = excess_rows.get_mut(&row.event.table).filter(|rows| **rows > 0);
             let is_needed = excess_bytes > 0 || excess_rows.is_some();
             // The same for rows that every job will count alike.
@@ -85,7 +98,16 @@ impl Rows {
                 row.told.clone(),
                 row.telling,
             );
-            let place = if is_needed { *firsts.entry(likeness).or_insert(kept.len()) } else { kept.len() };
+            let place = match reach {
+                Reach::Neighbour => {
+                    let follows_its_like = before.as_ref() == Some(&likeness);
+                    before = Some(likeness);
+                    kept.len() - usize::from(is_needed && follows_its_like)
+                }
+                Reach::Oldest if is_needed => *firsts.entry(likeness).or_insert(kept.len()),
+                Reach::Oldest => kept.len(),
+            };
+            is_kept.push(place == kept.len());
             let Some(first) = kept.get_mut(place) else {
                 kept.push(row);
                 sizes.push(*size);
@@ -101,7 +123,8 @@ impl Rows {
             excess_rows.into_iter().for_each(|rows| *rows -= 1);
         }
         self.rows = kept;
-        sizes
+        let left = measured.into_iter().zip(is_kept).filter_map(|(it, is_kept)| is_kept.then_some(it));
+        left.zip(sizes).map(|(it, size)| Measured { size, ..it }).collect()
     }
 
     /// Makes room by forgetting the oldest names in the rows that have most. Those warnings still count, but take no more actions.

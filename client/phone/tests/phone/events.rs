@@ -514,3 +514,22 @@ fn known_issue_ph6c_rows_of_an_earlier_sdk_count_for_no_job_that_reads_an_option
     let earlier = Columns::default().integer("n", 1).integer("surface", 0);
     assert_eq!(told_after_an_update_of_the_sdk("sender", earlier)[0], 1, "they are in the denominator");
 }
+
+#[test]
+fn an_old_apps_rows_count_for_no_job_on_a_new_value_however_large_the_schema_is() {
+    let question = Question::of(WARNINGS).selecting("some", Expr::column("kind").is_one_of(&["new"]));
+    let mut world = World::new([job_with("new", |job| {
+        job.question = question.text();
+        job.counters.push(protocol::Counter { name: "some".into(), cap: 5 });
+    })]);
+    let mut phone = world.phone();
+    for (kinds, kind) in [("'old'", "old"), ("'old', 'new'", "new")] {
+        let schema = format!(
+            "column = [{{name='n', of='warnings', from=0, to=10000000000}}, {{name='kind', of='warnings', values=[{kinds}]}}]"
+        );
+        phone =
+            Phone::open(world.config().with_schema(schema.parse().unwrap()), phone.into_storage()).unwrap();
+        phone.record(Event::new(WARNINGS, Columns::default().integer("n", 1).name("kind", kind))).unwrap();
+    }
+    assert_eq!(world.collect(&mut phone), [[(1, vec![1, 1])]]);
+}

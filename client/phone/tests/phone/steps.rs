@@ -175,6 +175,17 @@ fn equal_events_that_share_a_row_each_take_a_step() {
 }
 
 #[test]
+fn a_full_table_keeps_the_order_of_its_events_if_neighbours_can_share_a_row() {
+    let mut app = App::new(&["COUNTIF(step = 2) FROM STEPS(warnings, settings(turned = 'off'))"]);
+    app.turn("off");
+    app.warn("none");
+    app.turn("off");
+    let plain = Event::new("settings", Columns::default().name("turned", "on")).at(app.world.time);
+    app.phone.record_events(vec![plain; 1200]).unwrap();
+    assert_eq!(app.tomorrow(), [1]);
+}
+
+#[test]
 fn a_phone_counts_once_among_those_that_checked_in_and_in_its_cohort_of_that_moment() {
     let mut app = App::new(&["tier, COUNT(DISTINCT phone) FROM check_ins GROUP BY tier"]);
     assert_eq!(app.world.collect(&mut app.phone), [[(1, vec![1])]]);

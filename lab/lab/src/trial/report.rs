@@ -52,6 +52,9 @@ pub struct Report {
     /// Whether the job has bounds of its own, which its author can raise.
     #[serde(skip)]
     pub has_bounds: bool,
+    /// As [`ReleaseReport::threshold_applies`].
+    #[serde(skip)]
+    pub threshold_applies: &'static str,
     /// How the job counts by the day of the event, if it does.
     #[serde(skip)]
     pub by_day: Option<ByDay>,
@@ -211,6 +214,7 @@ impl Report {
             cohorts_left_out: labelled.left_out.len(),
             shares,
             has_bounds: trial.question.sample.is_none(),
+            threshold_applies: labelled.threshold_applies(),
             by_day: ByDay::of(&trial.job),
             notes: Vec::new(),
         };

@@ -21,8 +21,6 @@ use super::{
 const MAX_RECORDS_BYTES: usize = 32 << 20;
 /// The same for the cohorts whose truth is kept.
 const MAX_COHORTS: usize = 1 << 20;
-/// A column with more values than this is simulated with its first so many.
-const MAX_VALUES: u64 = 1_000_000;
 
 /// A schema guesses only at the action that a warning ends with. This is the chance that its user also took another that
 /// the column `action` does not show, for each such pair.
@@ -64,7 +62,7 @@ pub fn upload(job: &TrialJob, schema: &Schema, fleet: &Fleet, effort: Effort) ->
     let read = job.question.columns(&job.job);
     let sizes =
         schema.columns_for(&job.question).filter(|it| read.contains(&*it.name)).map(|it| it.values.size());
-    let values = sizes.fold(MAX_WARNINGS as u64 + 1, u64::max).min(MAX_VALUES);
+    let values = sizes.fold(MAX_WARNINGS as u64 + 1, u64::max).min(Crowd::MOST_VALUES);
     let (share, _) = fleet.rows_of(schema, &job.question.from);
     let (crowd, evers) = (&Crowd::with_commonest(values, schema, fleet), evers(job, schema));
     let walks = Walks::new(crowd, &job.question, schema, fleet);

@@ -94,9 +94,10 @@ pub fn notes(report: &Report) -> Vec<String> {
     }
     if report.cohorts_withheld > 0 {
         notes.push(format!(
-            "Another {withheld} was in {} cohort(s) that were withheld, for having under about {} uploads.",
+            "Another {withheld} was in {} cohort(s) that were withheld, for having under about {} uploads{}.",
             HumanCount(report.cohorts_withheld as u64),
             HumanCount(report.threshold),
+            report.threshold_applies,
         ));
     }
     notes.extend((report.cohorts_left_out > 0).then(|| output::left_out(report.cohorts_left_out)));

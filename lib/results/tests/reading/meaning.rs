@@ -313,3 +313,48 @@ fn a_percentile_of_a_signed_column_is_within_a_tenth_on_either_side_of_zero() {
         assert!(low <= truth && truth <= high && high - low <= 0.1 * truth.abs(), "{truth}: {low} to {high}");
     }
 }
+
+#[test]
+fn a_daily_count_of_phones_that_waits_for_actions_is_a_lower_bound() {
+    for (options, test, is_low) in
+        [("", "was_reported", true), ("releases = '1w'", "was_reported", false), ("", "score > 0", false)]
+    {
+        let job = compiled(options, &format!("COUNT(DISTINCT phone) FROM warnings WHERE {test}")).unwrap();
+        let report = released(&job, &[(100, scans(1, 1))], 0);
+        assert_eq!(report.rows[0].estimates[1].at_least, is_low, "({options}) {test}");
+    }
+}
+
+#[test]
+fn a_sum_of_a_check_ins_events_names_the_most_that_one_counts() {
+    for (number, limits) in [
+        ("SUM(scans_seen)", "scans_seen:0..1000"),
+        ("AVG(scans_seen)", "scans_seen:0..1000"),
+        ("COUNTIF(scans_seen > 0)", ""),
+    ] {
+        let job = compiled("epsilon = 1", &format!("{number} FROM check_ins")).unwrap();
+        assert_eq!(exported(&job, &released(&job, &[(100, scans(1, 1))], 0))["limits"], limits, "{number}");
+    }
+}
+
+#[test]
+fn a_job_per_phone_is_marked_after_an_outage_though_it_has_phone_days() {
+    for (options, is_marked) in [(PER_PHONE, true), ("", false)] {
+        let job = compiled(options, "COUNT(*) FROM warnings").unwrap();
+        let coverage = results::Coverage {
+            extra_hours: 24.0,
+            phone_days: Some(Interval::exactly(2e4)),
+            denominator: results::Denominator::PhoneDays,
+            ..Default::default()
+        };
+        let release = Release {
+            salt: Hash::default(),
+            job: job.id(),
+            slots: Slots::starting(Slot(0), 24),
+            rows: Vec::new(),
+        };
+        let report =
+            results::label(&job, &[], &release, Hash::default(), Context { coverage, ..Context::default() });
+        assert_eq!(caveats(&report.unwrap()).contains(&"after_outage".into()), is_marked, "{options}");
+    }
+}

@@ -93,3 +93,53 @@ fn a_job_by_the_day_of_the_event_is_divided_by_those_days() {
     };
     assert_eq!([days(Period::Month), days(Period::Week)], [[1, 4], [4, 1]]);
 }
+
+#[test]
+fn a_period_that_is_not_whole_names_only_the_days_in_its_sum() {
+    let job = job("COUNT(*) AS uploads FROM check_ins");
+    let reports = Vec::from_iter((2..12).map(|day| report(&job, day, Vec::new())));
+    let open = Vec::from_iter(
+        (12..40).map(|day| ReleaseSummary { standing: ReleaseStanding::Open, ..lost(&job, day) }),
+    );
+    let releases = Vec::from_iter(reports.iter().map(|it| (&job, it)));
+    let february = Period::Month.divide(&releases, &open, Selection::default())[0].sum(None).unwrap();
+    let days = serde_json::json!({ "start": 24 * (START.0 + 2), "end": 24 * (START.0 + 12) });
+    assert_eq!(serde_json::to_value(february).unwrap()["summed"], days);
+}
+
+#[test]
+fn a_headline_counts_only_the_check_ins_that_were_asked() {
+    let job = job("COUNT(*) AS uploads FROM check_ins");
+    // The job was retired at 18:00 on its second day.
+    let reports = Vec::from_iter((0..).zip([0, 6, 24]).map(|(day, hours_missed)| {
+        let mut report = ReleaseReport { hours_missed, ..report(&job, day, Vec::new()) };
+        (report.coverage.check_ins, report.coverage.check_ins_missed) =
+            (24_000, 1000 * u64::from(hours_missed));
+        report
+    }));
+    let releases = Vec::from_iter(reports.iter().map(|it| (&job, it)));
+    let week = Period::Week.divide(&releases, &[], Selection::default())[0].sum(None).unwrap().sum.unwrap();
+    for (report, asked) in [(&reports[1], 18_000), (&week, 42_000)] {
+        assert!(
+            report.headline().to_string().contains(&format!(" of {asked} check-ins")),
+            "{}",
+            report.headline()
+        );
+    }
+}
+
+#[test]
+fn a_sum_lacks_the_days_that_it_was_asked_for_and_in_which_its_job_did_not_run() {
+    let job = job("COUNT(*) AS uploads FROM check_ins");
+    let reports = [0, 1].map(|day| report(&job, day, Vec::new()));
+    let midnight = |day: i32| Some(24 * START.0.saturating_add_signed(day));
+    for (from, to, missed) in [(0, 2, 0), (0, 4, 48), (-1, 2, 24)] {
+        let selection = Selection { hours: Some(24), from: midnight(from), to: midnight(to) };
+        let sum = results::sum(&reports.each_ref().map(|it| (&job, it)), &[], None, selection).unwrap();
+        assert_eq!(
+            (sum.hours_missed, sum.rows[0].estimates[0].at_least),
+            (missed, missed > 0),
+            "{from} to {to}"
+        );
+    }
+}

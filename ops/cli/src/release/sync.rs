@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use front::api::{self, Role, VerifiedJob, VerifyingClient};
 use protocol::{Day, Hash, Slot};
-use query::days::ByDay;
+use query::days::{ByDay, MAX_DAYS_AGO};
 use results::{Export, Format, ReleaseStanding, ReleaseSummary, Selection};
 
 use crate::{
@@ -159,15 +159,22 @@ fn wanted(jobs: &BTreeMap<Hash, VerifiedJob>, releases: &[ReleaseSummary]) -> Ve
             }
         }
     }
-    // A day's first instalment is in the next day's release.
-    let days = instalments.iter().filter(is_out).filter_map(|it| it.slots.start.day().0.checked_sub(1));
-    for day in BTreeSet::from_iter(days).into_iter().map(|it| Day(it).slots()) {
+    for day in days_told(&instalments, is_out).into_iter().map(Day::slots) {
         let selection = Selection { hours: None, from: Some(day.start.0), to: Some(day.end.0) };
         let releases = instalments.iter().copied().filter(|it| selection.has_start(it.slots.start, true));
         let path = format!("by-event-date/{}", query::days::label(day.start.day()));
         files.push(Wanted { path, releases: releases.collect(), selection });
     }
     files
+}
+
+/// The days of events that have an instalment among those of a job's `releases` which are out. It may be any but the first, which
+/// is in the next day's release.
+fn days_told(releases: &[ReleaseSummary], is_out: impl Fn(&&ReleaseSummary) -> bool) -> BTreeSet<Day> {
+    let out = BTreeSet::from_iter(releases.iter().filter(is_out).map(|it| it.slots.start.day().0));
+    let firsts = releases.iter().map(|it| it.slots.start.day().0);
+    let told = firsts.filter(|first| out.range(*first..first + MAX_DAYS_AGO).next().is_some());
+    told.filter_map(|first| first.checked_sub(1)).map(Day).collect()
 }
 
 /// Anyone who may create a job chooses its name, so it must not choose a path.
@@ -179,6 +186,23 @@ fn folder_name(job: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_of_events_has_a_file_though_its_first_instalment_is_not_out() {
+        use ReleaseStanding::{Lost, NotCollected, Open, Released};
+        let release = |(day, standing)| ReleaseSummary {
+            job: Hash::default(),
+            slots: Day(day).slots(),
+            share: privacy::Fraction::ONE,
+            standing,
+            hours_missed: 0,
+        };
+        let releases =
+            Vec::from_iter((10..).zip([Released, NotCollected, Lost, Released, Open]).map(release));
+        assert_eq!(days_told(&releases, |it| it.standing == Released), [9, 10, 11, 12].map(Day).into());
+    }
+
     #[test]
     fn a_name_cannot_lead_out_of_the_folder_or_hide_in_it_or_share_anothers() {
         assert_eq!(

@@ -355,8 +355,9 @@ fn withheld(
     let included = if totals.is_empty() { "" } else { " The rows marked (all) include them." };
     (withheld > 0).then(|| {
         format!(
-            "{withheld} of {cohorts} cohorts are withheld, having under about {threshold} uploads. \
-             Their counts are unknown, not zero.{included}"
+            "{withheld} of {cohorts} cohorts are withheld, having under about {threshold} uploads{}. \
+             Their counts are unknown, not zero.{included}",
+            report.threshold_applies()
         )
     })
 }

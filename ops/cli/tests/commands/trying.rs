@@ -404,3 +404,28 @@ fn a_rate_or_a_percentile_that_the_caps_have_cut_says_so_though_no_count_is_sele
         assert!(marks.iter().all(|mark| words.contains(mark)), "{words}");
     }
 }
+
+#[test]
+fn a_funnel_goes_by_the_times_of_a_files_events_and_not_by_the_order_of_its_rows() {
+    let site = Site::empty();
+    let what = "COUNTIF(step = 2) AS n FROM STEPS(warnings(sender = 'group'), warnings(sender = 'stranger'))";
+    write_job(&site, "epsilon = 2", what);
+    for [early, late] in [
+        ["2030-01-31T10:05:00Z", "2030-01-31T10:06:00Z"],
+        ["2030-01-31 10:05:00.25", "2030-01-31 10:05:00.5"],
+        ["1896084300001", "1896084300002"],
+        ["31/01/2030 10:05", "31/01/2030 10:50"],
+    ] {
+        // A thousand phones take both steps, and 500 have the events the other way round.
+        let mut csv = "phone,time,sender\n".to_owned();
+        for (sender, times) in [("stranger", [late, early]), ("group", [early, late])] {
+            (0..1500).for_each(|phone| writeln!(csv, "{phone},{},{sender}", times[phone / 1000]).unwrap());
+        }
+        fs::write(site.path("events.csv"), csv).unwrap();
+        assert_eq!(
+            number(&tried(&site, "job.sql --events events.csv"), "/rows/0/numbers/0/true"),
+            1000.0,
+            "{early}"
+        );
+    }
+}

@@ -340,7 +340,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
     aside(
       `${covered(job, release.report)} The numbers are of the phones that answered. `,
       withheld !== 0 &&
-        `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,
+        `A cohort with under about ${number(threshold)} uploads${release.report.has_classes ? " in each class of its percentiles’ values" : ""} is withheld: its count is unknown, not zero. `,
       metric.column === 0 && "A phone counts as one upload on each day, in each cohort that it adds to. ",
       metric.measure?.hourly &&
         "This estimates a cohort’s count in an hour, for each 1,000 phones of the whole fleet. ",

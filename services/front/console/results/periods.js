@@ -7,7 +7,7 @@ import { chip, figures, markChip } from "./states.js";
 import { keptBy, total } from "./totals.js";
 
 /** @typedef {{ name: string, wanted: (string | null)[] }} Series */
-/** @typedef {{ period: { start: number, end: number }, is_whole: boolean, sum: any }} PeriodSum */
+/** @typedef {{ period: { start: number, end: number }, is_whole: boolean, summed?: { start: number, end: number }, sum: any }} PeriodSum */
 /** @typedef {{ job: any, per: string, periods: PeriodSum[], series: Series[], metric: object, comparable: string[] }} View */
 
 /**
@@ -20,8 +20,8 @@ export const pathOfPeriods = (series, job, per, hours, wanted) =>
 /** @type {(title: string, view: View) => HTMLElement} */
 export function byPeriod(title, view) {
   const { per, periods, series } = view;
-  const rows = periods.map(({ period, is_whole: isWhole, sum }) => [
-    [span(period), sum && !isWhole && aside(`Not a whole ${per}: ${span(sum.slots)}. ${sum.headline}`)],
+  const rows = periods.map(({ period, is_whole: isWhole, summed, sum }) => [
+    [span(period), sum && !isWhole && aside(`Not a whole ${per}: ${span(summed ?? sum.slots)}. ${sum.headline}`)],
     ...series.map(({ wanted }) => (sum ? cell(view, sum, wanted) : "No release is out.")),
   ]);
   const names = [`${per} (UTC)`, ...series.map(({ name }) => name)];

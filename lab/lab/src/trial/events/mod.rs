@@ -33,7 +33,7 @@ use self::{
     folder::Listing,
     layout::{KnownNames, Layout},
     numbers::Notation,
-    times::Times,
+    times::{Moment, Times},
 };
 use super::phones::TrialJob;
 
@@ -80,6 +80,8 @@ pub struct Event {
     pub phone: u64,
     /// Slot 0, if the file has no times.
     pub hour: Slot,
+    /// Since the start of that hour.
+    microseconds: u32,
     number: u32,
 }
 
@@ -264,11 +266,11 @@ impl<'a> Reading<'a, '_> {
         let [phones, times, tables] = has.map(|has| if has { columns.next() } else { None });
         // What needs no other row is done on all cores. Whatever fails there is done again below, in order.
         let alone = |row: usize| {
-            let hour = times.and_then(|times| self.times.plain(cells::text(&times[row], "time").ok()?));
-            (phones.and_then(|phones| cells::phone(&phones[row]).ok()), hour)
+            let time = times.and_then(|times| self.times.plain(cells::text(&times[row], "time").ok()?));
+            (phones.and_then(|phones| cells::phone(&phones[row]).ok()), time)
         };
         let alone: Vec<_> = (0..batch.numbers.len()).into_par_iter().with_min_len(512).map(alone).collect();
-        for (row, (number, (phone, hour))) in batch.numbers.iter().zip(alone).enumerate() {
+        for (row, (number, (phone, time))) in batch.numbers.iter().zip(alone).enumerate() {
             let mut add = || {
                 let Some(table) = tables.map_or(Ok(Some(0)), |tables| self.table_named(&tables[row]))? else {
                     return anyhow::Ok(());
@@ -284,15 +286,15 @@ impl<'a> Reading<'a, '_> {
                     }
                 }
                 let place = || format!("in row {number} of {}", shard.path.display());
-                let hour = match (hour, times) {
+                let Moment { hour, microseconds } = match (time, times) {
                     (None, Some(times)) => self.times.read(cells::text(&times[row], "time")?, place)?,
-                    _ => hour.unwrap_or(Slot(0)),
+                    _ => time.unwrap_or(Moment::at(0, 0)),
                 };
                 let phone = match (phone, phones) {
                     (None, Some(phones)) => cells::phone(&phones[row])?,
                     _ => phone.unwrap_or(list.len() as u64),
                 };
-                list.push(Event { hour, phone, number: list.len() as u32 });
+                list.push(Event { hour, microseconds, phone, number: list.len() as u32 });
                 Ok(())
             };
             add().with_context(|| format!("in row {number}"))?;

@@ -1,4 +1,4 @@
-//! The hour of each event. `jiff` does the parsing, and this says which spellings it is to try.
+//! The time of each event. `jiff` does the parsing, and this says which spellings it is to try.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -39,11 +39,19 @@ const UTC: [&str; 4] = ["Z", "UT", "UTC", "GMT"];
 /// Marks a place in [`Times::undecided`], where there would be an hour.
 const UNDECIDED: u32 = 1 << 31;
 
+/// When an event happened. A phone keeps only the hour, but has its events in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment {
+    pub hour: Slot,
+    /// Since the start of that hour.
+    pub microseconds: u32,
+}
+
 /// Reads a column of times. `03/01/2030` waits for another row to show whether days or months come first.
 #[derive(Default)]
 pub struct Times {
     format: Option<String>,
-    /// Both readings of such times, with the month first and with the day first.
+    /// Both readings of the hours of such times, with the month first and with the day first.
     undecided: IndexSet<[Slot; 2]>,
     /// Where the first of them was.
     first_undecided: Option<String>,
@@ -55,13 +63,20 @@ pub struct Times {
     is_surely_unix: AtomicBool,
 }
 
+impl Moment {
+    /// So many `microseconds` after a Unix `second`.
+    pub fn at(second: u64, microseconds: u32) -> Self {
+        Self { hour: Slot::at(second), microseconds: (second % 3600) as u32 * 1_000_000 + microseconds }
+    }
+}
+
 impl Times {
     pub fn new(format: Option<String>) -> Self {
         Self { format, ..Self::default() }
     }
 
-    /// The hour, if no other row can bear on it.
-    pub fn plain(&self, text: &str) -> Option<Slot> {
+    /// The time, if no other row can bear on it.
+    pub fn plain(&self, text: &str) -> Option<Moment> {
         match &self.format {
             Some(format) => BrokenDownTime::parse(format, text).ok().and_then(in_its_zone),
             None if is_compact(text) => None,
@@ -76,10 +91,10 @@ impl Times {
         }
     }
 
-    /// The hour, which means nothing until it has been through [`Self::finish`].
-    pub fn read(&mut self, text: &str, place: impl Fn() -> String) -> Result<Slot> {
-        if let Some(hour) = self.plain(text) {
-            return Ok(hour);
+    /// The time, whose hour means nothing until it has been through [`Self::finish`].
+    pub fn read(&mut self, text: &str, place: impl Fn() -> String) -> Result<Moment> {
+        if let Some(time) = self.plain(text) {
+            return Ok(time);
         }
         if text.contains(NO_BREAK_SPACES) {
             return self.read(&text.replace(NO_BREAK_SPACES, " "), place);
@@ -88,15 +103,16 @@ impl Times {
             bail!("time is {text:?}, which is no date in the form {format}");
         }
         let example = || format!("{text:?} {}", place());
-        if let Some(hour) = unix(text) {
+        if let Some(time) = unix(text) {
             self.first_compact.get_or_insert_with(example);
-            return Ok(hour);
+            return Ok(time);
         }
         match [MONTH_FIRST, DAY_FIRST].map(|dates| written(text, dates)) {
             [Some(one), Some(other)] if one == other => Ok(one),
             [Some(one), Some(other)] => {
                 self.first_undecided.get_or_insert_with(example);
-                Ok(Slot(UNDECIDED | self.undecided.insert_full([one, other]).0 as u32))
+                let place = self.undecided.insert_full([one.hour, other.hour]).0;
+                Ok(Moment { hour: Slot(UNDECIDED | place as u32), ..one })
             }
             [None, None] if let Some(zone) = named_zone(text) => {
                 bail!(
@@ -143,14 +159,14 @@ pub fn is_time(text: &str) -> bool {
     text.parse::<f64>().is_err() && Times::default().read(text, String::new).is_ok()
 }
 
-fn unix(text: &str) -> Option<Slot> {
+fn unix(text: &str) -> Option<Moment> {
     let mut number = text.parse::<f64>().ok().filter(|it| it.is_finite())?;
     // Data frames write seconds, or thousandths, millionths or billionths of them. Only one is a date near our own.
     while number > 1e10 {
         number /= 1000.0;
     }
     // Anything before 2001 is a date without its hyphens, such as 20300131, or a mistake.
-    (number >= 1e9).then(|| Slot::at(number as u64))
+    (number >= 1e9).then(|| Moment::at(number as u64, (number.fract() * 1e6) as u32))
 }
 
 /// Whether this number spells an hour of this century.
@@ -162,16 +178,16 @@ fn is_compact(text: &str) -> bool {
 }
 
 /// A time that has only one reading.
-fn standard(text: &str) -> Option<Slot> {
+fn standard(text: &str) -> Option<Moment> {
     // The commonest form has a parser of its own, which is quicker than a format. It would pass over an offset.
     let civil = text.strip_suffix(" UTC").unwrap_or(text);
     if let [_, _, _, _, b'-', _, _, _, _, _, _, clock @ ..] = civil.as_bytes()
         && clock.iter().all(|it| matches!(it, b'0'..=b'9' | b':' | b'.'))
         && let Ok(time) = civil.parse::<DateTime>()
     {
-        return hour(Offset::UTC.to_timestamp(time).ok()?);
+        return moment(Offset::UTC.to_timestamp(time).ok()?);
     }
-    let stamp = || text.parse().ok().and_then(hour);
+    let stamp = || text.parse().ok().and_then(moment);
     // A failed attempt is slow, so the likelier goes first.
     if text.ends_with('Z') {
         stamp().or_else(|| written(text, DATES))
@@ -180,13 +196,13 @@ fn standard(text: &str) -> Option<Slot> {
     }
     // That parser takes any zone that it does not know for UTC.
     .or_else(|| {
-        hour(rfc2822::DateTimeParser::new().parse_timestamp(text).ok()?)
+        moment(rfc2822::DateTimeParser::new().parse_timestamp(text).ok()?)
             .filter(|_| named_zone(text).is_none())
     })
 }
 
 /// One of these `dates`, then perhaps a time of day, and then perhaps a zone.
-fn written(text: &str, dates: &[&str]) -> Option<Slot> {
+fn written(text: &str, dates: &[&str]) -> Option<Moment> {
     dates.iter().find_map(|format| {
         let (date, rest) = prefix(format, text)?;
         let date = date.to_date().ok().filter(|it| it.year() >= 1970)?;
@@ -196,7 +212,7 @@ fn written(text: &str, dates: &[&str]) -> Option<Slot> {
             _ if clock.len() == rest.len() => return None,
             _ => time_of_day(clock)?,
         };
-        hour(offset(zone.trim_start())?.to_timestamp(date.to_datetime(time)).ok()?)
+        moment(offset(zone.trim_start())?.to_timestamp(date.to_datetime(time)).ok()?)
     })
 }
 
@@ -230,16 +246,16 @@ fn prefix<'a>(format: &str, text: &'a str) -> Option<(BrokenDownTime, &'a str)> 
     Some((time, text.get(length..)?))
 }
 
-fn in_its_zone(mut time: BrokenDownTime) -> Option<Slot> {
+fn in_its_zone(mut time: BrokenDownTime) -> Option<Moment> {
     if time.offset().is_none() && time.iana_time_zone().is_some() {
-        return hour(time.to_zoned().ok()?.timestamp());
+        return moment(time.to_zoned().ok()?.timestamp());
     }
     time.set_offset(time.offset().or(Some(Offset::UTC)));
-    hour(time.to_timestamp().ok()?)
+    moment(time.to_timestamp().ok()?)
 }
 
-fn hour(time: Timestamp) -> Option<Slot> {
-    u64::try_from(time.as_second()).ok().map(Slot::at)
+fn moment(time: Timestamp) -> Option<Moment> {
+    Some(Moment::at(time.as_second().try_into().ok()?, time.subsec_microsecond().try_into().ok()?))
 }
 
 #[cfg(test)]
@@ -252,7 +268,7 @@ mod tests {
         let shown = |hour: Slot| {
             Timestamp::from_second(i64::from(hour.0) * 3600).unwrap().strftime("%F %H").to_string()
         };
-        Ok(hours.into_iter().map(times.finish()?).map(shown).collect())
+        Ok(hours.into_iter().map(|it| it.hour).map(times.finish()?).map(shown).collect())
     }
 
     #[test]
