@@ -221,9 +221,14 @@ impl Schema {
         Ok(additions)
     }
 
-    /// Fails unless each list of names begins with that of an `earlier` schema. A phone knows its app's earlier lists only by their
-    /// lengths, so it would take their rows for those of an app that lacked a name, and leave them out of jobs.
-    pub fn check_order_after(&self, earlier: &Self) -> Result<(), SchemaError> {
+    /// Fails if phones could not tell what this schema adds to an `earlier` one. They know an app's earlier lists of names only by
+    /// their lengths, so each must still begin as it did. And they tell schemas apart by their [sizes](Self::size).
+    pub fn check_follows(&self, earlier: &Self) -> Result<(), SchemaError> {
+        if self.fills_in(Action::COLUMN) && !earlier.fills_in(Action::COLUMN) && self.size() == earlier.size()
+        {
+            let rule = "can be added only together with another table, column or value";
+            return Err(SchemaError::Column(Action::COLUMN.into(), rule));
+        }
         let is_moved = |old: &&Column| match (&old.values, self.columns.iter().find(|it| it.name == old.name))
         {
             (Values::Names(before), Some(Column { values: Values::Names(names), .. })) => {

@@ -3,9 +3,9 @@
 
 use std::{cmp::Ordering, mem::take};
 
-use protocol::{Dimension, Domain, Job};
-use query::{Caveat, Interval, Released};
-use question::{Expr, Formula, Notes, OTHER, Order, Row, Term, Value};
+use protocol::{Counter, Dimension, Domain, Job};
+use query::{ByClass, Caveat, Interval, Released};
+use question::{Expr, Formula, Notes, OTHER, Order, Question, Row, Term, Value};
 
 use crate::{Estimate, LabelledRow, ReleaseReport};
 
@@ -41,12 +41,21 @@ impl ReleaseReport {
             |it: &&Dimension| !self.caveats.contains(&Caveat::Unlisted { column: it.column.clone() });
         let dimensions = notes.shown_dimensions(job);
         let listed: Vec<_> = dimensions.iter().filter(is_listed).collect();
+        let question = notes.classes.as_ref().and_then(|_| job.question.parse::<Question>().ok());
+        let in_full =
+            |it: &Counter| f64::from(it.cap) * question.as_ref().map_or(1, |of| of.unit_of(it)) as f64;
+        // That one upload adds to each column.
+        let most = Vec::from_iter([1.0].into_iter().chain(job.counters.iter().map(in_full)));
         let mut ranked = Vec::new();
         for mut row in take(&mut self.rows).into_iter().chain(take(&mut self.totals)) {
             // A count stops at the largest integer, and arithmetic on it is then NULL.
             row.estimates.iter_mut().for_each(|it| it.at_least |= it.high == i64::MAX);
-            let count =
-                |at: usize| row.estimates.get(at).filter(|it| it.high < i64::MAX).map(|it| it.interval());
+            let withheld = row.by_class.as_ref().map_or(0.0, ByClass::withheld);
+            let count = |at: usize| {
+                let count = row.estimates.get(at).filter(|it| it.high < i64::MAX)?.interval();
+                // The classes of a percentile that were withheld may hold more of one count than of another.
+                Some(Interval { high: count.high + withheld * most.get(at).unwrap_or(&0.0), ..count })
+            };
             let measure = |name: &str| row.measures[notes.measures.iter().position(|it| it.name == name)?];
             let released = Released {
                 dimensions: &self.dimensions,
@@ -171,7 +180,6 @@ impl Estimate {
 #[cfg(test)]
 mod tests {
     use protocol::{Hash, Release, Row, Slot, Slots};
-    use question::Question;
 
     use super::*;
 

@@ -39,7 +39,7 @@ async fn apply((text, schema): (String, Schema), target: &Target) -> Result<()> 
     let replace = |config: &mut Configuration| {
         let before = std::mem::replace(&mut config.document.schema, text.clone()).parse()?;
         let additions =
-            schema.additions_to(&before).and_then(|it| schema.check_order_after(&before).map(|()| it));
+            schema.additions_to(&before).and_then(|it| schema.check_follows(&before).map(|()| it));
         additions.context("jobs and apps may rely on all that the schema has")
     };
     let (additions, path) = (deployment.configure(replace).await?, deployment.schema_path());

@@ -146,3 +146,25 @@ fn a_schema_of_over_32_bits_has_its_whole_size_and_its_update_is_seen() {
     });
     assert_eq!(sizes, [&old, &old, &new].map(|it| Some(it.size())));
 }
+
+#[test]
+fn no_schema_may_follow_another_if_phones_could_not_tell_what_it_adds() {
+    let schema = |names: &str, more: &str| -> phone::Schema {
+        format!("column = [{{ name = 'kind', of = 'warnings', values = [{names}] }}{more}]").parse().unwrap()
+    };
+    let action =
+        ", { name = 'action', of = 'warnings', values = ['none', 'trusted', 'blocked', 'reported'] }";
+    for (names, more, may_follow) in [
+        ("'a', 'b'", "", true),
+        ("'a', 'b', 'c'", action, true),
+        ("'c', 'a', 'b'", "", false),
+        ("'b', 'a'", "", false),
+        ("'a', 'b'", action, false),
+    ] {
+        assert_eq!(
+            schema(names, more).check_follows(&schema("'a', 'b'", "")).is_ok(),
+            may_follow,
+            "{names}{more}"
+        );
+    }
+}

@@ -358,3 +358,18 @@ fn a_job_per_phone_is_marked_after_an_outage_though_it_has_phone_days() {
         assert_eq!(caveats(&report.unwrap()).contains(&"after_outage".into()), is_marked, "{options}");
     }
 }
+
+#[test]
+fn arithmetic_beside_a_percentile_allows_for_its_withheld_classes() {
+    // Each class of the slow scans has too few phones to appear.
+    let fleet = [
+        (20, scans(1, 5)),
+        (1, scans(12, 100)),
+        (1, scans(12, 400)),
+        (1, scans(12, 1500)),
+        (1, scans(12, 4900)),
+    ];
+    let what =
+        "COUNTIF(ms < 50) / (COUNTIF(ms < 50) + COUNTIF(ms >= 50)) AS x, PERCENTILE_CONT(ms, 0.5) FROM scans";
+    assert_holds("per = 'phone'", what, &fleet, 20.0 / 24.0, 1.0);
+}

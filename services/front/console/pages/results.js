@@ -228,7 +228,7 @@ const OF_FLEET = "These rates are divided by the whole fleet, and not by the cho
 const OF_ALL_MODELS = "Both models are divided by the same phones, so one that runs on fewer looks quieter. To compare them, select a quotient in the job’s SQL.";
 
 /** Whether the job measures what its caps cut off, or they cut nothing. */
-const isPaired = (job) => parsed(job.notes).pairs?.length > 0 || hasMeans(job);
+const isPaired = (job) => parsed(job.notes).pairs?.length > 0 || hasMeans(job) || Boolean(parsed(job.question).sample?.cut);
 
 const band = (job) =>
   isPaired(job)
