@@ -103,6 +103,20 @@ impl ByClass {
         (0..self.0.iter().map(|class| class.totals.len()).max().unwrap_or(0)).map(of).collect()
     }
 
+    /// What was released below an `edge` of the buckets, and from it on. `columns` are a percentile's.
+    pub(crate) fn split(&self, columns: &[usize], edge: usize) -> [Total; 2] {
+        let (at, inside) = (edge / (columns.len() + 1), edge % (columns.len() + 1));
+        let with_values = || self.0.iter().take(self.0.len().saturating_sub(1));
+        let part =
+            inside.checked_sub(1).zip(with_values().nth(at)).map(|(it, class)| class.total(columns[it]));
+        let rest = part.map(|it| Total { value: -it.value, ..it });
+        let whole = |class: &Class| class.total(0);
+        [
+            Total::sum(with_values().take(at).map(whole).chain(part)),
+            Total::sum(with_values().skip(at).map(whole).chain(rest)),
+        ]
+    }
+
     /// The most uploads that those totals lack.
     pub fn withheld(&self) -> f64 {
         self.0.iter().map(|class| class.withheld).sum()
