@@ -212,7 +212,7 @@ impl<S: Storage> Phone<S> {
 
     /// Whether some job has yet to count a row that was recorded by a later schema than this one.
     pub fn has_rows_beyond(&self, schema: &Schema) -> bool {
-        i64::from(self.state.rows.greatest_schema()) > schema.size()
+        self.state.rows.greatest_schema() > schema.size().unsigned_abs()
     }
 
     /// Takes in what another phone with the same [`Config`] has written to the same storage, as another tab of a browser does. That must

@@ -276,7 +276,7 @@ impl Rows {
     }
 
     /// The size of the largest schema by which any row was recorded that some job has yet to count, or may have to again.
-    pub fn greatest_schema(&self) -> u32 {
+    pub fn greatest_schema(&self) -> u64 {
         self.rows.iter().filter(|row| !row.is_idle()).map(|row| row.schema).max().unwrap_or(0)
     }
 

@@ -145,3 +145,44 @@ fn a_zeroed_block_of_the_change_log_loses_nothing() {
         }
     }
 }
+
+/// The files of a `phone` that has no pending upload, with a state whose body is `edited` into an earlier `format`.
+pub fn as_format(
+    format: u8,
+    phone: &Phone<phone::MemoryStorage>,
+    edited: impl Fn(&[u8]) -> Vec<u8>,
+) -> phone::MemoryStorage {
+    let mut storage = phone.clone().into_storage();
+    let file = storage.read(File::State).unwrap().unwrap();
+    let (padded, pending): (Vec<u8>, Option<()>) = protocol::decode(&file[5..file.len() - 32]).unwrap();
+    let body = edited(&padded[4..]);
+    let padded = [&(body.len() as u32).to_le_bytes(), &body[..]].concat();
+    storage.write(File::State, framed(File::State, format, &protocol::encode(&(padded, pending)))).unwrap();
+    storage
+}
+
+#[test]
+fn a_schema_whose_size_format_5_cut_to_32_bits_is_not_taken_for_an_older_one() {
+    let schema: phone::Schema =
+        "column = [{ name = 'n', of = 'warnings', from = 0, to = 10000000000 }]".parse().unwrap();
+    let is_whole = phone::Expr::column(phone::coverage::SCHEMA_SIZE).between(Some(schema.size()), None);
+    let question = phone::Question::of(phone::CHECK_INS).filtered(is_whole).text();
+    let whole = crate::world::job_with("whole", |job| {
+        (job.question, job.dimensions, job.max_cohorts) = (question, Vec::new(), 1)
+    });
+    let mut world = World::new([job("a"), whole]);
+    let config = world.config().with_schema(schema.clone());
+    let mut phone = Phone::open(config.clone(), world.phone().into_storage()).unwrap();
+    phone.record(warning(1)).unwrap();
+    let storage = as_format(5, &phone, |body| {
+        let ([whole, cut], mut body) =
+            ([schema.size() as u64, u32::MAX.into()].map(|it| protocol::encode(&it)), body.to_vec());
+        assert_eq!(body.pop(), Some(0));
+        let places = Vec::from_iter((0..body.len()).filter(|at| body[*at..].starts_with(&whole)));
+        assert!(places.len() >= 5, "the outline, the row and the rows' three sizes");
+        places.into_iter().for_each(|at| body[at..][..whole.len()].copy_from_slice(&cut));
+        body
+    });
+    let mut phone = Phone::open(config, storage).unwrap();
+    assert_eq!(world.collect(&mut phone), [[(1, vec![1])], [(0, vec![1])]]);
+}

@@ -1,6 +1,6 @@
 //! A phone takes each of a job's steps once in a release, whatever becomes of its uploads.
 
-use phone::{Action, Columns, Config, Event, File, Limits, MemoryStorage, Phone, Schema, Storage};
+use phone::{Action, Columns, Config, Event, Limits, MemoryStorage, Phone, Schema};
 use protocol::{Job, Slot, Verdict};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -253,17 +253,25 @@ fn an_app_that_lacks_the_table_or_a_value_of_any_step_skips_the_job() {
 fn a_state_of_format_4_opens_with_its_rows() {
     let mut app = App::new(&[ACTIVES]);
     app.scan();
-    let mut storage = app.phone.clone().into_storage();
-    let file = storage.read(File::State).unwrap().unwrap();
-    let (padded, pending): (Vec<u8>, Option<()>) = protocol::decode(&file[5..file.len() - 32]).unwrap();
-    // That format ended before the last field, which is empty here.
-    let (&0, body) = padded[4..].split_last().unwrap() else { panic!("a step has been taken") };
-    let padded = [&(body.len() as u32).to_le_bytes(), body].concat();
-    storage
-        .write(File::State, crate::formats::framed(File::State, 4, &protocol::encode(&(padded, pending))))
-        .unwrap();
+    // That format ended before the last two fields, which are empty here.
+    let storage =
+        crate::formats::as_format(4, &app.phone, |body| body.strip_suffix(&[0, 0]).unwrap().to_vec());
     app.phone = Phone::open(app.world.config(), storage).unwrap();
     assert_eq!(app.tomorrow(), [1]);
+}
+
+#[test]
+fn a_funnel_that_format_5_began_goes_on_in_the_cohort_of_its_next_step() {
+    let mut app = App::new(&[&format!("tier, {TURNED_OFF} GROUP BY tier")]);
+    app.warn("trusted");
+    assert_eq!(app.tomorrow(), [1, 0]);
+    // That format ended before the list of the one job's first columns.
+    let origins = 1 + 8 + protocol::encode(&Columns::default().integer("tier", 1)).len();
+    let storage = crate::formats::as_format(5, &app.phone, |body| body[..body.len() - origins].to_vec());
+    app.phone = Phone::open(app.world.config(), storage).unwrap();
+    app.turn("off");
+    app.world.pass(24);
+    assert_eq!(app.world.collect(&mut app.phone), [[(1, vec![0, 1])]]);
 }
 
 /// The truth here goes by the days of the events and the uploads that counted, and shares no code with the phone.
