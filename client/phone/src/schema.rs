@@ -221,6 +221,26 @@ impl Schema {
         Ok(additions)
     }
 
+    /// Fails if phones could not tell what this schema adds to an `earlier` one. They know an app's earlier lists of names only by
+    /// their lengths, so each must still begin as it did. And they tell schemas apart by their [sizes](Self::size).
+    pub fn check_follows(&self, earlier: &Self) -> Result<(), SchemaError> {
+        if self.fills_in(Action::COLUMN) && !earlier.fills_in(Action::COLUMN) && self.size() == earlier.size()
+        {
+            let rule = "can be added only together with another table, column or value";
+            return Err(SchemaError::Column(Action::COLUMN.into(), rule));
+        }
+        let is_moved = |old: &&Column| match (&old.values, self.columns.iter().find(|it| it.name == old.name))
+        {
+            (Values::Names(before), Some(Column { values: Values::Names(names), .. })) => {
+                !names.starts_with(before)
+            }
+            _ => false,
+        };
+        let rule = "must keep its values in their order; add new ones at the end";
+        let moved = earlier.columns.iter().filter(|it| !it.is_built_in).find(is_moved);
+        moved.map_or(Ok(()), |it| Err(SchemaError::Column(it.name.clone(), rule)))
+    }
+
     /// A number that rises with every table, column and value that is declared. A schema only grows, so of two that one
     /// deployment has had, the smaller is the older.
     pub fn size(&self) -> i64 {

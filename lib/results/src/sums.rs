@@ -15,7 +15,7 @@ use question::{Formula, Notes, Term, Value};
 use crate::{
     Coverage, LabelledRow, Lack, Per, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection,
     coverage::least,
-    gaps::{Gaps, spanning},
+    gaps::{Gaps, beyond_the_job, spanning},
     instalments::{Completion, Instalments},
     lacks::{Exposure, Regions},
     noisy::Reader,
@@ -56,6 +56,16 @@ pub fn sum(
     by: Option<&[String]>,
     selection: Selection,
 ) -> Result<ReleaseReport, SumError> {
+    sum_of_term(releases, &[not_out, &beyond_the_job(releases, not_out, selection)].concat(), by, selection)
+}
+
+/// The same, of only those hours of `selection` in which the job was to run.
+pub(crate) fn sum_of_term(
+    releases: &[(&CheckedJob, &ReleaseReport)],
+    not_out: &[ReleaseSummary],
+    by: Option<&[String]>,
+    selection: Selection,
+) -> Result<ReleaseReport, SumError> {
     let last = releases.iter().rposition(|(_, it)| it.was_asked());
     // The days of events that are asked for end long before their instalments do.
     let last = last.filter(|last| selection.to.is_none() || ByDay::of(releases[*last].0).is_some());
@@ -81,8 +91,8 @@ pub fn sum(
     }
     // `HAVING` and `LIMIT` are about a job's own cohorts: not about sums of several, nor about another job's.
     let clauses = |Notes { having, order, limit, offset, .. }| (having, order, limit, offset);
-    let (notes, (having, limit, offset)) = (Notes::of(job), Default::default());
-    let are_alike = releases.iter().all(|(other, _)| clauses(Notes::of(other)) == clauses(notes.clone()));
+    let (notes, (having, limit, offset)) = (query::notes_for_results(job), Default::default());
+    let are_alike = releases.iter().all(|(other, _)| clauses(Notes::of(other)) == clauses(Notes::of(job)));
     let notes = if kept.len() == first.dimensions.len() && are_alike {
         notes
     } else {
@@ -92,7 +102,14 @@ pub fn sum(
     let mut weighted_by: Vec<_> = additive.flat_map(Term::dimensions).map(String::from).collect();
     weighted_by.retain(|name| first.dimensions.contains(name) && !is_kept(name));
     let finer = (!weighted_by.is_empty())
-        .then(|| sum(releases, not_out, Some(&[weighted_by, report.dimensions.clone()].concat()), selection))
+        .then(|| {
+            sum_of_term(
+                releases,
+                not_out,
+                Some(&[weighted_by, report.dimensions.clone()].concat()),
+                selection,
+            )
+        })
         .transpose()?;
     let weighted = finer.as_ref().map(|it| add_measures(it, &report.dimensions)).unwrap_or_default();
     // A subtotal has the withheld cohorts, but not their weights.
@@ -156,9 +173,9 @@ impl Adding<'_> {
             // A day goes by the release of its first instalment.
             let period = Slots::starting(report.slots.start.plus(24), report.slots.len());
             let firsts = reports.filter(|it| period.covers(it.slots));
-            let Coverage { check_ins, answers, measurements, .. } =
+            let Coverage { check_ins, check_ins_missed, answers, measurements, .. } =
                 Coverage::sum(firsts.clone().map(|it| &it.coverage));
-            report.coverage.check_ins = check_ins;
+            (report.coverage.check_ins, report.coverage.check_ins_missed) = (check_ins, check_ins_missed);
             if check_ins > 0 {
                 (report.coverage.answers, report.coverage.measurements) = (answers, measurements);
             }
@@ -270,12 +287,7 @@ impl Adding<'_> {
             let beyond_bounds =
                 sum.rows.iter().filter_map(|it| it.1.beyond_bounds).fold(0, u64::saturating_add);
             let estimated = estimator.sum(level, &sum.totals, beyond_bounds);
-            let mut row = columns.row(&estimated, (&sum.totals, sum.by_class), labels, report);
-            row.cohort = sum.cohort.filter(|_| keeps_all && days.is_none());
-            if has_gaps {
-                columns.drop_hourly(&mut row);
-            }
-            let region = region.and_then(|at| row.labels.get(at).cloned());
+            let region = region.and_then(|at| labels.get(at).cloned());
             let (phone_days, answered) = regions.get(&report.coverage, region.as_ref());
             let by_upload = || Completion {
                 withheld: Interval::exactly(0.0),
@@ -285,6 +297,11 @@ impl Adding<'_> {
             };
             let Completion { withheld, phone_days, cohorts, is_final } =
                 days.map_or_else(by_upload, |it| it.complete(&sum.rows, kept));
+            let mut row = columns.row(&estimated, (&sum.totals, sum.by_class), withheld.high, labels, report);
+            row.cohort = sum.cohort.filter(|_| keeps_all && days.is_none());
+            if has_gaps {
+                columns.drop_hourly(&mut row);
+            }
             row.cohorts_withheld = (cohorts < whole && !job.is_opaque()).then(|| whole - cohorts);
             // A withheld cohort's count is unknown, and not zero.
             let lacks = [
@@ -300,7 +317,7 @@ impl Adding<'_> {
                 Exposure { phone_days, answered, has_region: region.is_some(), is_of_check_ins },
                 &lacks,
             );
-            row.allow_for(withheld, columns);
+            row.allow_for(withheld, columns, report.counts());
             if level == 0 { &mut report.rows } else { &mut report.totals }.push(row);
         }
     }

@@ -238,7 +238,7 @@ const OF_FLEET = "These rates are divided by the whole fleet, and not by the cho
 const OF_ALL_MODELS = "Both models are divided by the same phones, so one that runs on fewer looks quieter. To compare them, select a quotient in the job’s SQL.";
 
 /** Whether the job measures what its caps cut off, or they cut nothing. */
-const isPaired = (job) => parsed(job.notes).pairs?.length > 0 || hasMeans(job);
+const isPaired = (job) => parsed(job.notes).pairs?.length > 0 || hasMeans(job) || Boolean(parsed(job.question).sample?.cut);
 
 const band = (job) =>
   isPaired(job)
@@ -350,7 +350,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
     aside(
       `${covered(job, release.report)} The numbers are of the phones that answered. `,
       withheld !== 0 &&
-        `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,
+        `A cohort with under about ${number(threshold)} uploads${release.report.has_classes ? " in each class of its percentiles’ values" : ""} is withheld: its count is unknown, not zero. `,
       metric.column === 0 && "A phone counts as one upload on each day, in each cohort that it adds to. ",
       metric.measure?.hourly &&
         "This estimates a cohort’s count in an hour, for each 1,000 phones of the whole fleet. ",
