@@ -55,6 +55,10 @@ pub enum RolloutError {
         "all of a stage's rates last the same 2 to 28 days from a midnight, with daily releases, and do not renew"
     )]
     Schedule,
+    #[error(
+        "a rollout has one `team` and one list of `readers`; give them in its first file, and the same or none in a guard's"
+    )]
+    Readers,
     #[error("a candidate goes to between 1% and 99% of phones; to give it to all, promote it")]
     Percent,
     #[error(transparent)]
@@ -97,6 +101,13 @@ pub fn jobs(
         return Err(RolloutError::Schedule);
     }
     let aim = jobs[0].clone();
+    let Notes { team, readers, .. } = Notes::of(&aim);
+    let agrees = |it: Notes| {
+        (it.team.is_empty() || it.team == team) && (it.readers.is_none() || it.readers == readers)
+    };
+    if !jobs.iter().map(Notes::of).all(agrees) {
+        return Err(RolloutError::Readers);
+    }
     let sizes = Job {
         name: name.into(),
         question: Question { attach: vec![stage.candidate], ..Question::of(CHECK_INS) }.text(),
@@ -106,7 +117,7 @@ pub fn jobs(
         ..aim.clone()
     };
     jobs.push(sizes.calibrated()?);
-    let mut jobs = Vec::from_iter(jobs.into_iter().map(|it| by_arm(it, stage, &aim, schema)));
+    let mut jobs = Vec::from_iter(jobs.into_iter().map(|it| by_arm(it, request, &aim, schema)));
     let last = jobs.len() - 1;
     jobs[last] = for_stage(&jobs[last], stage.percent, aim.slots.start)?;
     Ok(jobs)
@@ -157,8 +168,11 @@ fn rates_of(job: &Job) -> Result<Vec<String>, RolloutError> {
 }
 
 /// All rows of `job` are counted in one cohort, and the phone puts its arm in that one's place.
-fn by_arm(job: Job, Stage { candidate, .. }: Stage, aim: &Job, schema: &Schema) -> Job {
-    let question = job.question.parse::<Question>().expect("it has just been compiled");
+fn by_arm(job: Job, request: &Request<'_>, aim: &Job, schema: &Schema) -> Job {
+    let candidate = request.stage.candidate;
+    let mut question = job.question.parse::<Question>().expect("it has just been compiled");
+    // An app that passes over the candidate would run one model in both arms.
+    question.needs.extend(schema.need_for_model(request.model));
     // Earlier SDKs skip it anyway, so it need take none of their room.
     let question = Question { least_edition: Some(3), ..question };
     let question = question.selecting(ARM, Expr::Value(Value::Name(ARMS[0].into())));

@@ -9,11 +9,18 @@ pub const PER_PHONE: &str = "Per phone: in rates, averages and percentiles each 
                              that weight. Counts are of all rows.";
 
 impl ReleaseReport {
+    /// What follows the number of uploads under which a cohort is withheld, in a sentence.
+    pub fn threshold_applies(&self) -> &'static str {
+        if self.has_classes { " in each class of their percentiles' values" } else { "" }
+    }
+
     /// What a table for people calls one of its measures.
     pub fn heading_of(&self, measure: &Measure) -> String {
         let is_weighted = match &measure.formula {
             Formula::Ratio { .. } | Formula::Percentile { .. } => true,
-            Formula::Arithmetic(term) => term.nodes().iter().any(|it| matches!(it, Term::Measure(_))),
+            Formula::Arithmetic(term) => {
+                query::divides_counts(term) || term.nodes().iter().any(|it| matches!(it, Term::Measure(_)))
+            }
             Formula::Hourly { .. } => false,
         };
         full_name(measure) + if self.per_phone && is_weighted { " (per phone)" } else { "" }

@@ -184,7 +184,7 @@ impl Samples {
             cohort,
             row.phone_days.map(|it| it.value * SECONDS_IN_A_DAY),
         );
-        self.add("result_caveat", &with_caveat(cohort, "beyond_bounds"), row.beyond_bounds.map(|_| 1.0));
+        row.caveats().for_each(|caveat| self.add("result_caveat", &with_caveat(cohort, caveat), [1.0]));
     }
 
     /// Gives each number's value and ends, and then 1 if it is only a lower bound. Its column's label comes between the others.

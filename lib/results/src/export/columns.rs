@@ -202,14 +202,13 @@ impl<'a> Cells<'a> {
             Source::End => integer(release.slots.end.time()),
             Source::HoursMissed => integer(release.hours_missed.into()),
             Source::Caveats => {
-                let own = row.beyond_bounds.map(|_| "beyond_bounds");
                 // A column of integers cannot hold that label.
                 let labels = release.dimensions.iter().zip(&row.labels);
                 let others = labels.filter(|(name, it)| {
                     self.others.contains(name) && matches!(it, Value::Name(it) if it == OTHER)
                 });
                 let own =
-                    own.map(String::from).into_iter().chain(others.map(|(name, _)| format!("other:{name}")));
+                    row.caveats().map(String::from).chain(others.map(|(name, _)| format!("other:{name}")));
                 text(Vec::from_iter(self.caveats.iter().cloned().chain(own)).join(" "))
             }
             Source::CanAnswer => Cell::Real(release.can_answer?.value),

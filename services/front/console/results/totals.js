@@ -1,7 +1,7 @@
 // Finds a number in what the front has served. It adds nothing up, and never turns what is unknown into zero.
 
 import { label, parsed } from "../words.js";
-import { OUTGROWN, isRate, look, marksOf, marksOfRow } from "./states.js";
+import { INCOMPLETE, OUTGROWN, isRate, look, marksOf, marksOfRow } from "./states.js";
 
 /** A dimension with more values than this is known only by those that were released. */
 const MAX_SPELLED_OUT = 300;
@@ -10,7 +10,7 @@ const MAX_SPELLED_OUT = 300;
 const OTHER = "(other)";
 
 /** @type {(job: any, at: number) => boolean} */
-const hasOther = (job, at) => parsed(job.notes).others?.includes(job.dimensions[at].column) ?? false;
+const hasOther = (job, at) => [parsed(job.notes).others].flat().includes(job.dimensions[at].column);
 
 /** How many values the job's dimension number `at` lists. It may also have a position for the others, and one for `ROLLUP`. */
 export function size(job, at) {
@@ -27,7 +27,7 @@ export const keptBy = (job, wanted) => job.dimensions.filter((_, at) => wanted[a
 
 /** What can be charted: the job's rates, its other measures, its counts, its uploads, and then any rates of its counts for each 1,000. */
 export function metrics(job, hasRates) {
-  const { parts = [] } = parsed(job.notes);
+  const parts = [parsed(job.notes).parts].flat();
   const measures = job.measures.map((measure) => ({ name: measure.name, measure, isRate: isRate(measure) }));
   const counts = job.counters.map(({ name }, at) => ({ name, column: at + 1 })).filter(({ name }) => !parts.includes(name));
   const uploads = { name: "uploads", column: 0 };
@@ -93,7 +93,7 @@ export function total(job, release, metric, wanted) {
   const report = sumFor(job, release, wanted);
   const row = report.rows.find(hasLabels(wanted));
   const lacks = (what) => Boolean(row?.lacks?.includes(what));
-  const marks = [...marksOf(release), lacks("values") && OUTGROWN, ...(row ? marksOfRow(report, row) : [])].filter(Boolean);
+  const marks = [...marksOf(release), lacks("values") && OUTGROWN, metric.measure && lacks("instalments") && INCOMPLETE, ...(row ? marksOfRow(report, row) : [])].filter(Boolean);
   if (!row) return { state: "withheld", marks };
   const found = numberIn(report, row, metric);
   if (!found) return { state: metric.measure && !metric.measure.hourly ? "unknown" : "no_estimate", marks };
