@@ -257,6 +257,14 @@ Where a later decision replaced part of a page, this index says so.
 - [Phones that do not answer](phones-that-do-not-answer.md)
 - [Counting respondents](counting-respondents.md)
 
+## Mending `7b0cf15e`
+- [Bounded overload: a budget for copies, and queues that are bounded in time](bounded-overload.md)
+- [Changes name the state that they were decided on](changes-name-their-state.md)
+- [Limits and intervals](limits-and-intervals.md)
+- [One daily work for apps and pages](one-daily-work-for-apps-and-pages.md)
+- [Rates and percentiles in a job with no room for pairs](only-wide-caps.md)
+- [The work that CI refused](the-work-that-ci-refused.md)
+
 ## Mechanisms that are gone
 [Their pages](retired/README.md) are kept apart: Raft groups, watermarks and cold starts, and the ledger on Raft.
 

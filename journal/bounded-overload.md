@@ -36,3 +36,14 @@ Each bug's page has its own scene, before and after.
 - A front's bound is in uploads, and is 64 MB for uploads of 16 kB while its nodes are down.
 - A store's peers still repeat a small put after 750 ms, within a bound of their own.
 - No seeded test yet starves each role and link in turn.
+
+## What it costs a check-in
+
+`tally bench --mode direct --server-cores 4 --rate 5200 --seconds 30 --hour-s 10`, on a quiet virtual EPYC (Zen 3) with 32 cores, three runs of each in turn. Nobody was refused, and every release was exact.
+
+| Commit | CPU for each, µs | Of that in the nodes | p99, ms | A node's peak, MB |
+|---|---|---|---|---|
+| `c03b216c`, before | 429, 402, 404 | 103, 96, 96 | 60, 58, 58 | 85, 85, 88 |
+| `d6d80472`, with these fixes | 384, 376, 388 | 94, 93, 94 | 56, 56, 57 | 91, 89, 89 |
+
+So no cost shows. We do not claim the gain: the issuer and the witnesses, which these fixes do not touch, used less too.

@@ -24,3 +24,5 @@ Otherwise the release counts 1.96 errors, and the fourth in a row fires.
 It counts as the number that readers are shown, and the job is listed as not watched.
 
 Rises are judged as before, and the manual's figures for them come from the same seeded test.
+
+**Not tried.** Arithmetic on a tail percentile, such as `p99 / 1000`, goes by the facing side and has no such guard, so a small cohort may page falsely. That is from reading.

@@ -646,3 +646,79 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [KD37, KD38, K23b, Z2, Z2b: excuses were wider than their faults](kd37-kd38-excuses-were-wider-than-their-faults.md)
 - [KD33 to KD42: tests that had been eased](kd33-tests-that-had-been-eased.md)
 - [VL1: a long job got no count of respondents after one was retired](vl1-a-retired-count-of-respondents.md)
+
+### Found in `7b0cf15e` and since, or in their fixes
+- [AS1: an average cut its two sides by different amounts](as1-an-average-cut-its-sides-unevenly.md)
+- [AS10: a percentile's cohort was withheld at twice the size that the plan asked for](as10-a-percentiles-threshold.md)
+- [AS11: the plan's width for the average of a large column was 200 times too large](as11-the-plans-width-for-a-large-column.md)
+- [AS12: exports dropped the star of an incomplete day](as12-exports-dropped-the-star.md)
+- [AS13, CA1: a count lacked late reports, and its release said that it had them](as13-late-reports-in-a-job-per-phone.md)
+- [AS2: a trial's funnel went by the order of its file](as2-a-trials-funnel-went-by-the-files-order.md)
+- [AS4: distinct phones were in the cohort that they had at their upload](as4-steps-in-the-wrong-cohort.md)
+- [AS5: `a / (a + b)` was by rows in a job per phone](as5-a-rate-by-rows-in-a-job-per-phone.md)
+- [AS6, FD17: a percentile of a signed column was far off near zero](as6-percentiles-of-signed-columns.md)
+- [AS7, CA5: one column beyond 2^32 made jobs read "0% answered"](as7-a-schema-beyond-32-bits.md)
+- [AS8: a final day's rate ignored the late phones that were withheld](as8-a-final-days-rate-ignored-late-phones.md)
+- [AS9: a sum stopped at 2^63, with no mark](as9-a-sum-beyond-64-bits.md)
+- [CA10: a sum for four days gave two days' total, with no mark](ca10-a-sum-beyond-its-job.md)
+- [CA11: a full table lost a funnel's step](ca11-folding-changed-a-funnels-order.md)
+- [CA13: arithmetic beside a percentile ignored its withheld classes](ca13-arithmetic-beside-a-percentile.md)
+- [CA2, CA12: phones could not tell what some schemas added](ca2-a-name-added-before-others.md)
+- [CA3: the mirror never wrote a day whose first instalment was not out](ca3-the-mirror-skipped-a-day.md)
+- [CA4: a sum of `scans_seen` stopped at 1,000 an upload, and no result said so](ca4-a-check-in-counts-a-thousand-events.md)
+- [CA6: active phone-days halved after an outage, with no caveat](ca6-a-job-per-phone-after-an-outage.md)
+- [CA7: a daily count of distinct phones that reads an action was 11% low](ca7-daily-phones-that-wait-for-actions.md)
+- [CA8: a sum's share took unmeasured days for 0%](ca8-unmeasured-days-counted-as-none.md)
+- [CT3: an hour that ended the enclave as it was closed ended every node, again and again](ct3-one-hour-ended-every-node.md)
+- [CT6, IN1, IN3: a node that had no keys drew uploads](ct6-in1-in3-a-node-without-keys-drew-uploads.md)
+- [DC1: a front that restarted ended a running rollout](dc1-a-starting-front-ended-a-rollout.md)
+- [DC10: a mirror kept numbers that it refused, and one name failed every run](dc10-a-mirror-kept-refused-numbers.md)
+- [DC11, DS4: one refused release hid every job's alerts](dc11-one-refused-release-hid-every-alert.md)
+- [DC12: a lead-in's hour was held to a limit on a day's total](dc12-a-lead-ins-hour-and-a-days-limit.md)
+- [DC14: a small cohort's second outbreak raised no alert](dc14-a-second-outbreak-had-no-alert.md)
+- [DC16: with 150 million phones, no job by domain could be created](dc16-no-job-by-domain-in-a-large-fleet.md)
+- [DC2: amending a job dropped the alert of its last release](dc2-an-amendment-dropped-an-alert.md)
+- [DC3: a renewing job excused its namesakes from the quota](dc3-a-renewing-job-excused-its-namesakes.md)
+- [DC4, DC13: a widening or an amendment overtook a retirement](dc4-dc13-a-change-overtook-a-retirement.md)
+- [DC5, DC6, PR3: a rollout's rates were open to other teams](dc5-dc6-pr3-a-rollouts-readers.md)
+- [DC7, DC15: notes that could not be read were taken for none, and made-up ones were believed](dc7-a-mistyped-note-opened-a-job.md)
+- [DC8, FD7, DS5, L18: a lower bound silenced an upper limit](dc8-fd7-a-lower-bound-silenced-a-limit.md)
+- [DC9: a rollout could not start again that day, or go on at the same share](dc9-a-rollout-could-not-start-again.md)
+- [FA1: an odd interval ended every front that has a webhook](fa1-an-odd-interval-ended-the-watcher.md)
+- [FA3: a guarded share was refused, with a hint that could never fire](fa3-a-guarded-share-was-refused.md)
+- [FA4: a limit that was put back joined two outbreaks](fa4-a-restored-limit-joined-two-outbreaks.md)
+- [FD1: a limit never fired for a tail percentile](fd1-a-tail-percentile-never-fired.md)
+- [FD12: one slow delivery held back all later alerts](fd12-a-slow-delivery-held-back-the-rest.md)
+- [FD2: a tab that stayed open on a laptop checked in on one day in three](fd2-a-laptops-tab-skipped-days.md)
+- [FD3: a frozen tab blocked every other, and an opt-out that was made there was lost](fd3-a-frozen-tab-lost-an-opt-out.md)
+- [FD4: without `AbortSignal.any`, a page recorded but could never upload](fd4-no-upload-without-abortsignal-any.md)
+- [FD5: `<=` and `>=` were read as `<` and `>`](fd5-a-limit-lost-its-equals-sign.md)
+- [FD6: `percent > 20%` meant `percent > 0.2`](fd6-a-percent-sign-on-a-percentage.md)
+- [IN4: a phone that had used a sandbox could not check in at the next deployment](in4-a-sandbox-barred-the-next-deployment.md)
+- [IS1, M3: a thawed issuer took the register back from its replacement](is1-a-thawed-issuer-outbid-its-replacement.md)
+- [LM1: one upload, sent again and again, filled every disk](lm1-one-upload-fills-the-disks.md)
+- [LM2: after a short pause, a front sent every batch to all three nodes](lm2-every-batch-went-to-all-nodes.md)
+- [LM3, M1: a front's queue served only phones that had left](lm3-m1-a-queue-for-phones-that-had-left.md)
+- [LM4: callers that hung up made a relay hold 2 GB](lm4-a-relay-held-gigabytes-of-bundles.md)
+- [LM6: after a slow spell on a relay's line, no bundle arrived whole again](lm6-no-bundle-arrived-whole.md)
+- [OA1: a renewal brought back a list of readers that had been replaced](oa1-a-renewal-brought-back-old-readers.md)
+- [PR1: one logged job let any reader abort every front](pr1-a-logged-job-aborted-every-front.md)
+- [PR2: the audit said that a rollout counts "by control"](pr2-the-audit-hid-a-rollout.md)
+- [RR1: reads that failed for two seconds lost an hour that every disk had](rr1-a-failed-read-was-taken-for-an-absent-batch.md)
+- [RR5: a node that had asked nobody said that nobody had a slot's list](rr5-a-node-that-asked-nobody-said-no-list.md)
+- [SD1: with full storage, a browser's opt-out had no effect](sd1-an-opt-out-with-full-storage.md)
+- [SD10: apps that passed over the candidate counted in its arm](sd10-old-apps-counted-in-the-candidates-arm.md)
+- [SD11: distinct phones read a quarter low in a job that did not start at midnight](sd11-distinct-phones-from-noon.md)
+- [SD2: while a server was silent, no tab wrote a row](sd2-no-row-was-written-while-a-server-was-silent.md)
+- [SD3: a browser dropped rows from a full store, and reported nothing](sd3-a-browser-dropped-rows-silently.md)
+- [SD4: a page that was offline spent the day's tries for a token](sd4-an-offline-page-spent-its-tries.md)
+- [SD5: a page's `fetchTokens` reached the issuer just after its upload](sd5-a-page-fetched-its-token-after-its-upload.md)
+- [SD6: with two relays, a page gave up a request after 8 seconds](sd6-a-page-gave-up-a-slow-relay.md)
+- [SD7: a tab from before the site's update erased the new page's rows](sd7-an-old-tab-erased-the-new-pages-rows.md)
+- [SD9: a page that was visited every few days lost a visit's events at every token](sd9-rare-visits-lost-their-events.md)
+- [UP1, UP2: tokens could not be rotated after a split, and commands overwrote the operator's lists](up1-up2-a-split-and-the-operators-lists.md)
+- [UP7: a renewal dropped the notes that its ledger did not know](up7-a-renewal-dropped-notes.md)
+- [WB3: a partial week or month named days that were not in its sum](wb3-a-sum-named-days-that-it-lacked.md)
+- [WB4: a retired job's sum said that phones answered which were never asked](wb4-phones-that-were-never-asked.md)
+- [WC1, WC2: an open page changed something else than it showed](wc1-wc2-an-open-page-changed-something-else.md)
+- [WC3 to WC11, WB1, WB2: what the console misstated](wc3-wb1-what-the-console-misstated.md)

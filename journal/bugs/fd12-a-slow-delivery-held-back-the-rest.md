@@ -6,8 +6,10 @@ Found by an independent test of `7b0cf15e`.
 
 **The cause.** Alerts were posted in turn, and a timeout ended the round, which began again with the same alert.
 
-**The fix.** Eight are under way at once, and no failure ends a round.
+**The fix.** No failure ends a round, and the newest alerts are posted first.
 
-**The cost.** Alerts of one round may arrive in any order. The older test of the webhook allows for that.
+**The first attempt (FA5)** posted eight at once; its code is in `3f187e36`. An independent test of that commit showed that this swamps a receiver with one worker: each post's ten seconds ran while it waited behind the others, and 20 alerts took 47 calls.
 
-**The test.** `an_alert_that_the_receiver_does_not_answer_holds_back_no_other`, in `services/front/src/webhook.rs`. It failed without the fix.
+**The cost.** An alert that gets no answer delays the older ones of its round by ten seconds.
+
+**The test.** `an_alert_that_the_receiver_does_not_answer_keeps_back_no_other_and_those_come_one_at_a_time`, in `services/front/src/webhook.rs`. It failed without the fix.

@@ -38,7 +38,7 @@ const SLACK: f64 = 0.75;
 /// growing at twice this, so that an alert ends soon after its cause.
 const ALARM_FOR_RISE: f64 = 8.0;
 const ALARM_FOR_LIMIT: f64 = 4.0;
-/// A cohort that has had no number for so long starts afresh.
+/// A cohort that has had no number for so long, for whatever reason, starts afresh.
 const FORGOTTEN_HOURS: u32 = 24;
 /// A domain must reach so many times the threshold, since one that is near that comes and goes by noise alone.
 const CLEARLY_RELEASED: f64 = 2.0;
@@ -118,18 +118,18 @@ fn accumulate(
     excess: impl Fn(&Reading, &BTreeSet<Slot>) -> Option<Excess>,
 ) -> Vec<Episode> {
     let (mut episodes, mut alarming, mut sum) = (Vec::<Episode>::new(), BTreeSet::new(), 0.0);
-    let mut hours_without = 0;
+    let mut last_judged = None::<Slot>;
     for (&start, slots) in releases {
         let judged = track.get(&start).and_then(|it| Some((it, excess(it, &alarming)?)));
-        let Some((reading, Excess { against, errors })) = judged else {
-            hours_without += slots.len();
-            if hours_without >= FORGOTTEN_HOURS {
-                sum = 0.0;
-                episodes.last_mut().map(|last| last.ended.get_or_insert(slots.end));
-            }
-            continue;
-        };
-        hours_without = 0;
+        let silent_until = if judged.is_some() { start } else { slots.end };
+        if let Some(forgotten) =
+            last_judged.map(|it| it.plus(FORGOTTEN_HOURS)).filter(|it| *it <= silent_until)
+        {
+            sum = 0.0;
+            episodes.last_mut().map(|last| last.ended.get_or_insert(forgotten));
+        }
+        let Some((reading, Excess { against, errors })) = judged else { continue };
+        last_judged = Some(slots.end);
         sum = (sum + errors - SLACK).clamp(0.0, 2.0 * alarm);
         alarming.extend((sum > alarm).then_some(start));
         let (end, fires) = (reading.slots.end, sum > alarm);

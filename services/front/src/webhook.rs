@@ -3,11 +3,10 @@
 //! Alerts follow from the releases, so there is no queue to lose. The front's disk holds only which of them the receiver has
 //! accepted. If that is lost, the last week's are sent again, under the same ids.
 
-use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
 use http::{
     Request, Uri,
     header::{CONTENT_TYPE, HOST},
@@ -25,8 +24,6 @@ use crate::{config::WebhookConfig, spares::Spares};
 const PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// So many alerts are under way at once, so that one that the receiver is slow to answer holds back no other.
-const AT_ONCE: usize = 8;
 const MAX_ANSWER_BYTES: usize = 1 << 20;
 /// It holds the version, and then [`Sent`].
 const FILE: &str = "alerts-sent";
@@ -112,24 +109,24 @@ impl Webhook {
         let mut on_disk = self.load().await?;
         sent.extend(&on_disk);
         sent.retain(|_, hour| newest < hour.plus(2 * HISTORY_HOURS));
-        alerts.sort_by_key(|it| (it.slots, it.id));
-        alerts.dedup_by_key(|it| it.id);
-        alerts.retain(|it| !sent.contains_key(&it.id));
-        let post =
-            |alert: Alert| async move { self.post(&alert).await.map(|()| (alert.id, alert.slots.start)) };
-        let (mut posts, mut outcome) = (stream::iter(alerts).map(post).buffer_unordered(AT_ONCE), Ok(()));
-        loop {
+        alerts.retain(|it| !on_disk.contains_key(&it.id));
+        // The newest come first, so that those which keep failing do not delay them.
+        alerts.sort_by_key(|it| Reverse(it.slots));
+        let mut outcome = Ok(());
+        for alert in alerts {
+            if !sent.contains_key(&alert.id) {
+                match self.post(&alert).await {
+                    Ok(()) => _ = sent.insert(alert.id, alert.slots.start),
+                    Err(why) => outcome = Err(why),
+                }
+            }
             if *sent != on_disk {
                 outcome = outcome
                     .and(self.disk.write(FILE.into(), protocol::encode(&(VERSION, &*sent)).into()).await);
                 on_disk.clone_from(sent);
             }
-            match posts.next().await {
-                Some(Ok(accepted)) => sent.extend([accepted]),
-                Some(Err(why)) => outcome = Err(why),
-                None => return outcome,
-            }
         }
+        outcome
     }
 
     async fn load(&self) -> Result<Sent> {
@@ -204,33 +201,29 @@ mod tests {
         webhook.disk.write(FILE.into(), vec![VERSION + 1].into()).await.unwrap();
         assert!(after_a_restart(4).await.unwrap_err().to_string().contains("newer release"));
         let heard = HEARD.lock().unwrap();
-        assert!(matches!(heard[..], [1, 2, 1, 3] | [2, 1, 1, 3]), "{heard:?}");
+        assert_eq!(*heard, [2, 1, 1, 3]);
     }
 
     #[tokio::test]
-    async fn an_alert_that_the_receiver_does_not_answer_holds_back_no_other() {
-        let (hear, mut heard) = tokio::sync::mpsc::unbounded_channel();
-        let hangs_on_the_first = async move |Json(alert): Json<Alert>| match alert.id.0[0] {
-            1 => std::future::pending().await,
-            number => hear.send(number).unwrap(),
+    async fn an_alert_that_the_receiver_does_not_answer_keeps_back_no_other_and_those_come_one_at_a_time() {
+        static WORKER: tokio::sync::Mutex<Vec<u8>> = tokio::sync::Mutex::const_new(Vec::new());
+        let hangs_on_one = async |Json(alert): Json<Alert>| {
+            if alert.id.0[0] == 10 {
+                return std::future::pending().await;
+            }
+            let Ok(mut heard) = WORKER.try_lock() else { return StatusCode::TOO_MANY_REQUESTS };
+            sleep(Duration::from_millis(5)).await;
+            heard.push(alert.id.0[0]);
+            StatusCode::OK
         };
         let (listener, folder) =
             (transport::listen("127.0.0.1:0").await.unwrap(), tempfile::tempdir().unwrap());
         let url = format!("http://{}/", listener.local_addr().unwrap());
-        tokio::spawn(transport::serve(listener, Router::new().route("/", post(hangs_on_the_first))));
+        tokio::spawn(transport::serve(listener, Router::new().route("/", post(hangs_on_one))));
         let webhook =
             Webhook::new(&WebhookConfig { url, ca: None }, Spares::new(folder.path(), "test")).unwrap();
-        let (mut others, mut sent) = (Vec::new(), Sent::new());
-        let hear_all = async {
-            while others.len() < 19 {
-                heard.recv_many(&mut others, 19).await;
-            }
-        };
-        tokio::select! {
-            ended = webhook.tell((1..=20).map(alert).collect(), &mut sent) => panic!("it waited for the first: {ended:?}"),
-            () = hear_all => others.sort_unstable(),
-        }
-        assert_eq!(others, Vec::from_iter(2..=20));
+        let why = webhook.tell((1..=20).map(alert).collect(), &mut Sent::new()).await.unwrap_err();
+        assert_eq!(*WORKER.lock().await, Vec::from_iter((1..=20).rev().filter(|it| *it != 10)), "{why:#}");
     }
 
     #[test]

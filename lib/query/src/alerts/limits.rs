@@ -46,7 +46,7 @@ pub(super) fn errors(watch: &Watch, reading: &Reading) -> f64 {
     };
     let Interval { value, low, high } = reading.interval;
     let by_longer_side = sign * (value - limit) / reading.standard_error();
-    let by_facing_side = || match (value - limit.clamp(low, high)).abs() {
+    let by_facing_side = || match (value - if limit <= low { low } else { high }).abs() {
         0.0 => f64::INFINITY,
         side => Z_95 * (value - limit).abs() / side,
     };

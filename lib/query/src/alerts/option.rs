@@ -119,10 +119,16 @@ fn condition(written: &str, notes: &Notes) -> std::result::Result<Watch, (String
                 "give a limit such as 0.2, or 20%".into(),
             ))
         }
-        _ if in_percent && !is_share(formula, &notes.measures) => Err((
-            format!("{name} is not a share, so '{written}' has no clear meaning"),
-            format!("give the limit as {name} is shown, as in '{}'", written.trim_end_matches('%').trim()),
-        )),
+        When::Above(limit) | When::Below(limit) if in_percent && !is_share(formula, &notes.measures) => {
+            Err((
+                format!("{name} is not plainly a share, so '{written}' has no clear meaning"),
+                format!(
+                    "write '{}' if {name} is shown in percent, or '{} {limit}' if it is a share of 1",
+                    written.trim_end_matches('%').trim(),
+                    written.trim_end_matches(|it| !matches!(it, '<' | '>' | '='))
+                ),
+            ))
+        }
         when => Ok(Watch { of: name.clone(), when, or_equal }),
     }
 }

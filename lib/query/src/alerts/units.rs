@@ -13,12 +13,25 @@ fn degree(term: &Term) -> Option<i32> {
     let Term::Apply(operation, operands) = term else { return Some(matches!(term, Term::Count(_)).into()) };
     match (operation, &operands[..]) {
         (Multiply, [a, b]) => Some(degree(a)? + degree(b)?),
-        (Divide, [a, b]) => Some(degree(a)? - degree(b)?),
+        (Divide, [a, b]) => Some(degree(a)? - degree(unguarded(b))?),
         (Round | Trunc, [inner, _]) => degree(inner),
-        // The test may only keep a division from zero.
-        (If, [_, branches @ ..]) => common_degree(branches),
+        // Such a test only says where there is a number.
+        (If, [_, branches @ ..]) if branches.contains(&Term::Null) => common_degree(branches),
+        (If, [test, branches @ ..]) => degree(test).and(common_degree(branches)),
+        (Less | AtMost | Equal | IsNull, all) => common_degree(all).map(|_| 0),
         (Add | Subtract | Least | Greatest | Abs | Floor | Ceil, all) => common_degree(all),
         (_, all) => common_degree(all).filter(|it| *it == 0),
+    }
+}
+
+/// A divisor without the constant that keeps it from zero.
+fn unguarded(divisor: &Term) -> &Term {
+    match divisor {
+        Term::Apply(Operation::Add | Operation::Greatest, operands) => match &operands[..] {
+            [inner, Term::Number(_)] | [Term::Number(_), inner] => inner,
+            _ => divisor,
+        },
+        _ => divisor,
     }
 }
 
@@ -41,11 +54,15 @@ pub(super) fn is_share(formula: &Formula, measures: &[Measure]) -> bool {
 fn has_no_unit(term: &Term, measures: &[Measure]) -> bool {
     match term {
         Term::Null | Term::Count(_) => true,
-        Term::Number(number) => [0.0, 1.0].contains(number),
+        Term::Number(number) => number.abs() <= 1.0,
         Term::Label(_) => false,
         Term::Measure(name) => measures.iter().any(|it| it.name == *name && is_share(&it.formula, &[])),
         Term::Apply(operation, operands) => match (operation, &operands[..]) {
             (Operation::Round | Operation::Trunc, [inner, _]) => has_no_unit(inner, measures),
+            (Operation::Multiply | Operation::Divide, all) => all.iter().all(|it| match it {
+                Term::Number(factor) => *factor == 1.0,
+                operand => has_no_unit(unguarded(operand), measures),
+            }),
             (Operation::If, [_, rest @ ..]) | (_, rest) => rest.iter().all(|it| has_no_unit(it, measures)),
         },
     }

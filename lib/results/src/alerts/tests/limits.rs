@@ -47,11 +47,11 @@ fn days(watched: &Watched) -> Vec<(u32, Option<u32>)> {
     watched.alerts.iter().rev().map(|it| (number(it.slots.start), it.ended.map(number))).collect()
 }
 
-/// A release in which all 4,000 phones' values are in one bucket.
+/// A release in which all 10,000 phones' values are in one bucket.
 fn of_percentile(job: &CheckedJob, slots: Slots, bucket: usize) -> ReleaseReport {
     let question::Formula::Percentile { buckets, .. } = &Notes::of(job).measures[0].formula else { panic!() };
     let mut values = vec![0; 1 + job.counters.len()];
-    (values[0], values[buckets[bucket]]) = (4000, 4000);
+    (values[0], values[buckets[bucket]]) = (10_000, 10_000);
     report(job, slots, vec![Row { cohort: 0u64.into(), values }], Context::default())
 }
 
@@ -229,4 +229,52 @@ fn a_percentile_in_classes_fires_on_the_side_where_its_values_are() {
         let watched = watch(&[&job], &[report(&job, day(0), rows, Context::default())]);
         assert_eq!(watched.alerts.len(), usize::from(fires), "{alert}");
     }
+}
+
+#[test]
+fn an_interval_whose_ends_are_out_of_order_ends_no_watcher() {
+    let job = job("n > 1", ACTED);
+    let odd = reading(&job, day(0), [9e15, 9e15 + 2.0, 9e15]);
+    assert_eq!(days(&watch(&[&job], &[odd])), [(0, None)]);
+}
+
+#[test]
+fn a_share_with_a_guard_is_a_share_and_any_other_number_gets_both_readings_of_its_limit() {
+    let (a, b) = ("COUNTIF(action = 'reported')", "COUNT(*)");
+    for share in [format!("{a} / GREATEST({b}, 1)"), format!("{a} / ({b} + 1)"), format!("{a} / {b} - 0.05")]
+    {
+        let job = job("n > 20%", &format!("{share} AS n FROM warnings"));
+        let Notes { alerts, derived, .. } = Notes::of(&job);
+        assert_eq!(alerts[0].when, When::Above(0.2), "{share}");
+        assert!(
+            !alerts::grows_with_the_hours(&question::Formula::Arithmetic(derived[0].1.clone())),
+            "{share}"
+        );
+    }
+    let why = compile(&sql("n > 20%", PERCENT)).err().unwrap();
+    assert!(why.contains("'n > 20'") && why.contains("'n > 0.2'"), "{why}");
+}
+
+#[test]
+fn a_test_of_a_total_grows_with_the_hours() {
+    let term = Notes::of(&job("n > 0.5", "IF(COUNT(*) < 1000, 1, 0) AS n FROM warnings")).derived.remove(0).1;
+    assert!(alerts::grows_with_the_hours(&question::Formula::Arithmetic(term)));
+}
+
+#[test]
+fn a_limit_that_is_put_back_after_some_days_has_a_new_alert_for_a_new_outbreak() {
+    let (high, low) = ([0.8, 0.79, 0.81], [0.02, 0.01, 0.03]);
+    let (first, raised) = (job("n > 20%", WARNED), job("n > 95%", WARNED));
+    let outbreaks = [reading(&first, day(0), high), reading(&first, day(3), high)];
+    let all = [&outbreaks[..], &[reading(&raised, day(1), low), reading(&raised, day(2), low)]].concat();
+    for reports in [&all[..], &outbreaks] {
+        assert_eq!(days(&watch(&[&raised, &first], reports)), [(0, Some(2)), (3, None)]);
+    }
+}
+
+#[test]
+fn a_job_that_an_earlier_release_made_of_an_equals_sign_is_found_again() {
+    let (sql, schema) = (sql("n >= 20%", WARNED), Schema::EXAMPLE.parse().unwrap());
+    let logged = Job::clone(&job("n > 20%", WARNED));
+    assert!(query::recompile(&logged, &sql, &schema).any(|it| it == logged));
 }
