@@ -36,6 +36,9 @@ export const getFile = async (path) => (await call(path, session.token, {})).blo
 
 export const post = async (path, json) => (await call(path, session.token, { method: "POST", body: json })).json();
 
+/** `path`, for a change that is to be refused if another job has come after the `newest` that the page knows of its name. */
+export const having = (path, newest) => (newest ? `${path}?seen=${newest}` : path);
+
 /** Calls `ask` every few seconds while the tab is in sight, until `signal` says that the page has been left. */
 export async function keepAsking(signal, ask) {
   for (;;) {

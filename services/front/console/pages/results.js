@@ -1,6 +1,6 @@
 // One job's releases. Every choice is kept in the address, so a view can be shared.
 
-import { get, getFile, keepAsking, post } from "../api.js";
+import { get, getFile, having, keepAsking, post } from "../api.js";
 import { aside, complaint, field, h, heading, menu, notice, page, redraw, select } from "../dom.js";
 import { about, caller, whyNotTheirs } from "../job.js";
 import { answer } from "../results/answer.js";
@@ -45,9 +45,8 @@ export async function results({ id, query, signal }) {
 
   const retire = h("button", { onclick: () => withdraw().catch((error) => redraw(trouble, complaint(error.message))) }, "Retire");
   async function withdraw() {
-    const { newest } = current;
     if (!confirm(`Retire “${report.job.name}”? Phones stop answering it, and its share of their budget is freed. This cannot be undone.`)) return;
-    await post(`jobs/${id}/retire?${new URLSearchParams(newest && { seen: newest })}`, "null");
+    await post(having(`jobs/${id}/retire`, current.newest), "null");
     await showWhatIsNew();
   }
 
