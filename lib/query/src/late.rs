@@ -3,7 +3,7 @@
 //! A later upload can only add to a count. So it adds nothing where the action would lower one, or move the warning to
 //! another cohort. See journal/bugs/kd3-late-actions.md.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use phone::{Action, HOURS_AGO};
 use protocol::{Counter, Job};
@@ -13,6 +13,8 @@ use crate::budget::size;
 
 /// Of the kinds of warning that are tried, times the size of an expression. A front does this for each release.
 const MAX_WORK: usize = 1 << 14;
+
+static STEPS: LazyLock<BTreeSet<[Acted; 2]>> = LazyLock::new(steps);
 
 /// What a warning's [columns of actions](Action::COLUMNS) hold.
 type Acted = [Value; 3];
@@ -127,7 +129,6 @@ fn in_some_warning(exprs: &[&Expr], test: impl Fn(&Tried<'_>, &Tried<'_>) -> boo
     let read = exprs.iter().flat_map(|it| it.columns()).filter(|it| !Action::COLUMNS.contains(it));
     let columns: Vec<_> = BTreeSet::from_iter(read).into_iter().map(|it| (it, kinds_of(it, exprs))).collect();
     let kinds = columns.iter().fold(1, |kinds: usize, (_, it)| kinds.saturating_mul(it.len()));
-    let steps = steps();
     exprs.iter().any(|it| it.compares_columns())
         || kinds.saturating_mul(exprs.iter().copied().map(size).sum()) > MAX_WORK
         || (0..kinds).any(|mut number| {
@@ -136,7 +137,7 @@ fn in_some_warning(exprs: &[&Expr], test: impl Fn(&Tried<'_>, &Tried<'_>) -> boo
                 number /= values.len();
                 (*name, value)
             }));
-            steps.iter().any(|[before, after]| {
+            STEPS.iter().any(|[before, after]| {
                 test(&Tried { acted: before, others }, &Tried { acted: after, others })
             })
         })

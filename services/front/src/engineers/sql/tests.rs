@@ -90,6 +90,20 @@ fn a_job_and_its_lead_in_stay_within_the_budget_of_their_sql_and_ask_the_same() 
 }
 
 #[test]
+fn an_amendment_with_the_same_sql_replaces_a_job_that_cuts_unevenly_and_creating_it_again_does_not() {
+    let (mut all, sql) =
+        (at(MIDNIGHT + HOUR), sql("epsilon = 0.5", "PERCENTILE_CONT(score, 0.5) FROM warnings"));
+    let present = query::compile("a", &sql, &schema(), Slot::at(MIDNIGHT)).unwrap();
+    let earlier = query::recompile(&present, &sql, &schema()).find(query::Caveat::must_replace).unwrap();
+    all.push(prepare(earlier.clone(), all.trust()).unwrap().0);
+    for amend in [false, true] {
+        let query =
+            Query { name: "a".into(), sql: sql.clone(), fleet: Fleet::default(), after: Vec::new(), amend };
+        assert_eq!(logged_twin(&query, &schema(), &all), (!amend).then(|| earlier.clone()));
+    }
+}
+
+#[test]
 fn a_job_with_no_use_or_no_room_for_a_lead_in_has_its_whole_budget() {
     let mut all = at(MIDNIGHT + HOUR);
     let by_day = "event_date, COUNT(*) FROM warnings GROUP BY 1";
