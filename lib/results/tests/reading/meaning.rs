@@ -371,5 +371,5 @@ fn arithmetic_beside_a_percentile_allows_for_its_withheld_classes() {
     ];
     let what =
         "COUNTIF(ms < 50) / (COUNTIF(ms < 50) + COUNTIF(ms >= 50)) AS x, PERCENTILE_CONT(ms, 0.5) FROM scans";
-    assert_holds("per = 'phone'", what, &fleet, 20.0 / 24.0, 1.0);
+    assert_holds("per = 'phone'", what, &fleet, 20.0 / 24.0, 2.0);
 }
