@@ -27,10 +27,20 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 /// It keeps its owner and permissions, since root may do this for the user that the roles run as. A new file is readable by
 /// the owner of its folder alone.
 pub fn replace_file(path: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
-    let path = path.as_ref();
+    replace(path.as_ref(), bytes, 0o600)
+}
+
+/// The same, but the umask says who may read a new file, as for one that a shell makes.
+pub fn replace_ordinary_file(path: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
+    replace(path.as_ref(), bytes, 0o666)
+}
+
+fn replace(path: &Path, bytes: &[u8], new_mode: u32) -> Result<()> {
     let replace = || {
         let (folder, old) = (File::open(parent(path))?, if_present(fs::metadata(path))?);
-        let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(parent(path))?;
+        let mode = Permissions::from_mode(if old.is_some() { 0o600 } else { new_mode });
+        let mut file =
+            tempfile::Builder::new().prefix(UNFINISHED).permissions(mode).tempfile_in(parent(path))?;
         let (new, like) = (file.as_file().metadata()?, old.clone().map_or_else(|| folder.metadata(), Ok)?);
         if new.uid() == 0 && (like.uid(), like.gid()) != (0, new.gid()) {
             // Root cannot do this within a user namespace, or on some network disks.
@@ -47,7 +57,7 @@ pub fn replace_file(path: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
     replace().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// The same for a file that is no secret, and that every user may read.
+/// As [`replace_file`], for a file that is no secret, and that every user may read.
 pub fn replace_public_file(path: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
     let path = path.as_ref();
     replace_file(path, bytes)?;

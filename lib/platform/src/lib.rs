@@ -22,7 +22,7 @@ pub use authorities::{read_authorities, system_authorities, tls_client, tls_clie
 pub use clock::{Clock, real_ms};
 pub use folder::{
     DataFolder, create_folder, load_checked, read_if_present, remove_unfinished, rename_file, replace_file,
-    replace_public_file,
+    replace_ordinary_file, replace_public_file,
 };
 pub use idle::idle_time;
 pub use logging::{dropped_log_lines, init_logging};

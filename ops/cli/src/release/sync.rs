@@ -148,7 +148,7 @@ impl Copier {
         if old.as_ref() != Some(&bytes) {
             let folder = path.parent().expect("it is in a name's folder");
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-            platform::replace_file(&path, &bytes)?;
+            platform::replace_ordinary_file(&path, &bytes)?;
             *if old.is_some() { &mut self.rewritten } else { &mut self.new } += 1;
         }
         Ok(is_settled)

@@ -49,6 +49,10 @@ async fn a_copy_follows_new_releases_and_changed_marks_and_weeks_are_summed_ever
     settle(&stage, START.plus(6), &["six/h"]).await;
     let (path, (_, early)) = (format!("six%2Fh/6h/2030-01-01T00-{}.jsonl", six.short()), sync(&stage));
     assert_eq!(Vec::from_iter(early.keys()), [&path]);
+    // A warehouse may load them under another account.
+    fs::write(stage.site.path("ordinary"), "").unwrap();
+    let mode = |name: &str| fs::metadata(stage.site.path(name)).unwrap().permissions();
+    assert_eq!(mode(&format!("warehouse/{path}")), mode("ordinary"));
     assert_eq!(sync(&stage).0, "Files written: 0 new, 0 changed.\n");
 
     // 7 January is a Monday.
