@@ -18,7 +18,7 @@ use crate::{
     Error, Fault, Finding, FormerEndorser, Memory, Report, Source, WitnessAnswer, evidence,
     source::CHECKPOINT,
     tiles,
-    witnesses::{Witnesses, ahead_of, cosigned_at},
+    witnesses::{Witnesses, ahead_of, cosigned_at, level_with},
 };
 
 /// One URL may stand for several fronts or caches, of which one is a moment behind. So a log that seems short, or
@@ -93,10 +93,12 @@ impl Auditor {
         let mut report =
             Report { extends, witnesses, ..Report::of(&self.catalog, &self.endorsers, &self.former, &head) };
         let doubt = self.compare_with_witnesses(&mut report)?;
-        // Or else the operator could show an auditor a past in which he had done nothing yet.
-        if now.saturating_sub(last_known_newest(&head, &self.catalog.trust().ledger))
-            > Limits::default().max_staleness_seconds
-        {
+        // Or else the operator could show an auditor a past in which he had done nothing yet. A quorum's word rules that out
+        // better than dates do, of which one may be from a slow clock.
+        let policy = &self.catalog.trust().ledger;
+        let is_confirmed = level_with(&report.witnesses, report.size) >= policy.quorum;
+        let date = if is_confirmed { head.time() } else { last_known_newest(&head, policy) };
+        if now.saturating_sub(date) > Limits::default().max_staleness_seconds {
             report.findings.push(
                 Fault::Stale.because("no quorum of witnesses has cosigned the checkpoint for 36 hours"),
             );
@@ -135,8 +137,7 @@ impl Auditor {
         // A server that is behind shows no charge either. Only the witnesses can say that the log is whole.
         if matches!(checked, Err(ReleaseError::NotCharged(_))) {
             let (witnesses, head) = self.hear_witnesses().await?;
-            let size = head.checkpoint().size;
-            let level = witnesses.iter().filter(|it| it.size.is_some_and(|theirs| theirs <= size)).count();
+            let level = level_with(&witnesses, head.checkpoint().size);
             checked = check(self);
             let quorum = self.catalog.trust().ledger.quorum;
             if let (Err(ReleaseError::NotCharged(why)), true) = (&checked, level < quorum) {
@@ -233,7 +234,7 @@ impl Auditor {
         }
         // Only a quorum that is not ahead is sure to have an honest member of any quorum that is. Silence counts for nothing,
         // since the operator can cause it.
-        let level = report.witnesses.iter().filter(|answer| answer.size.is_some()).count() - ahead.len();
+        let level = level_with(&report.witnesses, report.size);
         if report.witnesses.is_empty() || level >= policy.quorum {
             return Ok(None);
         }

@@ -135,3 +135,8 @@ pub(crate) fn cosigned_at(signed: &Signed, note: &str, witness: &VerifierKey) ->
 pub(crate) fn ahead_of(answers: &[WitnessAnswer], size: u64) -> Vec<&str> {
     answers.iter().filter(|answer| answer.size > Some(size)).map(|answer| &*answer.name).collect()
 }
+
+/// How many witnesses confirm that they have cosigned no more than `size` entries.
+pub(crate) fn level_with(answers: &[WitnessAnswer], size: u64) -> usize {
+    answers.iter().filter(|answer| answer.size.is_some_and(|theirs| theirs <= size)).count()
+}

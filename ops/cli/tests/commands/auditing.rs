@@ -403,17 +403,44 @@ async fn a_liar_and_a_witness_that_is_kept_in_the_dark_cannot_keep_an_old_checkp
     let site = Site::empty();
     let _cluster = start(&site, Options::default()).await;
     let (outsider, between) = Outsider::through_a_go_between(&site).await;
-    let note = String::from_utf8(fetch(&site, "/log/checkpoint").await.unwrap().into()).unwrap();
+    show_cosignatures_aged(&site, &between, [0, 30, 0]).await;
+    outsider.catches(&["stale"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_slow_clock_does_not_make_stale_a_checkpoint_that_a_quorum_confirms() {
+    let site = Site::empty();
+    let cluster = start(&site, Options::default()).await;
+    let (mut outsider, between) = Outsider::through_a_go_between(&site).await;
+    outsider.options += &format!(" --witnesses {}", site.path("tally-local/public/witnesses.toml").display());
+    // So that the log stands still.
+    cluster.wait_until_planned(PATIENCE).await.unwrap();
+    cluster.with_role(Role::Aggregator).for_each(|node| node.kill());
+    persist(async || {
+        show_cosignatures_aged(&site, &between, [0, 2, 0]).await;
+        outsider.home.run(&format!("audit {}", outsider.options))
+    })
+    .await;
+    // A log that nobody has cosigned for days is stale, though they all confirm it.
+    show_cosignatures_aged(&site, &between, [2, 2, 2]).await;
+    outsider.options += " --state another.checkpoint";
+    let (report, _) = outsider.home.output(&format!("audit {} --json", outsider.options));
+    assert!(str::from_utf8(&report).unwrap().contains("\"stale\""), "{}", report.escape_ascii());
+}
+
+/// Serves the present checkpoint with cosignatures of the first three witnesses that are dated so many `days` ago.
+async fn show_cosignatures_aged(site: &Site, between: &GoBetween, days: [u64; 3]) {
+    let note = String::from_utf8(fetch(site, "/log/checkpoint").await.unwrap().into()).unwrap();
     let log = site.deployment().trust().unwrap().ledger.log;
     let (signed, now) = (tlog::Signed::verify(&note, &log, &tlog::Ed25519).unwrap(), Clock::system().now());
-    let cosign = |(name, time): (&str, u64)| {
-        let path = site.deployment().machine(name).config(Role::Witness);
+    let cosign = |(number, days): (u32, u64)| {
+        let path = site.deployment().machine(&format!("witness-{number}")).config(Role::Witness);
         let config: witness::Config = deployment::read_toml(&path).unwrap();
-        tlog::Signer::witness(&config.name, config.seed.bytes()).cosign(signed.checkpoint(), time)
+        let signer = tlog::Signer::witness(&config.name, config.seed.bytes());
+        signer.cosign(signed.checkpoint(), now - days * 86_400)
     };
-    let lines = [("witness-1", now), ("witness-2", now - 30 * 86_400), ("witness-3", now)].map(cosign);
-    between.lie("/log/checkpoint", StatusCode::OK, signed.note().to_owned() + &lines.concat());
-    outsider.catches(&["stale"]);
+    let lines = String::from_iter((1..).zip(days).map(cosign));
+    between.lie("/log/checkpoint", StatusCode::OK, signed.note().to_owned() + &lines);
 }
 
 #[tokio::test(flavor = "multi_thread")]
