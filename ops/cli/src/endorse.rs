@@ -131,7 +131,7 @@ pub async fn run(command: Command) -> Result<()> {
             let (told_to_stop, mut endorser) = (platform::shutdown_signal(), Endorser::open(&place)?);
             say!("Looking every {seconds} s whether a renewal is due. Ctrl-C stops it.");
             tokio::select! {
-                never = endorser.keep_renewing(Duration::from_secs(seconds.max(1))) => never,
+                never = endorser.keep_renewing(&place, Duration::from_secs(seconds.max(1))) => never,
                 () = told_to_stop => {}
             }
         }
@@ -207,10 +207,15 @@ impl Endorser {
         Ok(true)
     }
 
-    async fn keep_renewing(&mut self, every: Duration) {
+    async fn keep_renewing(&mut self, place: &Place, every: Duration) {
         loop {
             if let Err(error) = self.renew().await {
                 eprintln!("The renewal failed, and will be tried again: {}", harmless(&format!("{error:#}")));
+                // It may have been handed a new `public/` since, with other fronts.
+                match Self::open(place) {
+                    Ok(reopened) => *self = reopened,
+                    Err(error) => eprintln!("{}", harmless(&format!("{error:#}"))),
+                }
             }
             tokio::time::sleep(every).await;
         }

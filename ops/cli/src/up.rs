@@ -53,6 +53,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         None => {
             let deployment = args.folder.open()?;
+            deployment.require_no_second_log()?;
             deployment.give_issuers_a_register()?;
             let cluster = Cluster::new(deployment, binaries)?;
             let startup = become_ready(&cluster, &args.folder);
@@ -108,7 +109,12 @@ async fn become_ready(cluster: &Cluster, folder: &Folder) -> Result<()> {
     let (deployment, dir) = (cluster.deployment(), folder.option());
     let logs = folder.dir.join("machines/*/logs");
     say!("Starting {} nodes. Their logs are in {}", cluster.processes().len(), logs.display());
-    if let Err(delay) = cluster.wait_until_ready(READY_WITHIN).await {
+    let readiness = cluster.wait_until_ready(READY_WITHIN).await;
+    // A full disk is no reason to stop what is serving.
+    if let Err(error) = deployment.note_its_log() {
+        say!("{error:#}");
+    }
+    if let Err(delay) = readiness {
         cluster.check_alive()?;
         say!("Still running, but {delay}");
         return Ok(());

@@ -284,3 +284,19 @@ fn an_endorser_reads_the_newest_log_though_the_first_front_is_cut_off() {
         }
     });
 }
+
+#[test]
+fn an_endorser_that_keeps_renewing_follows_a_front_that_has_moved() {
+    let (site, homes) = (Site::initialised(), crate::private_folder::private_folder());
+    let home = homes.path().join("party").display().to_string();
+    site.ok(&format!("endorse keygen {home}"));
+    let write_fronts = |address: &str| {
+        platform::replace_file(site.path("tally-local/public/fronts.txt"), address.as_bytes()).unwrap()
+    };
+    let address = site.loopback.address();
+    write_fronts(&format!("{address}:1"));
+    let mut renewing = site.start(&format!("endorse renew --every 1 --home {home}"));
+    renewing.wait_for(&format!("{address}:1"));
+    write_fronts(&format!("{address}:2"));
+    renewing.wait_for(&format!("{address}:2"));
+}

@@ -166,3 +166,25 @@ fn machines_run_from_their_own_folders_and_carry_on_when_one_is_declared_lost() 
             .ok_or_else(|| format!("{:?}", site.run("status")))
     });
 }
+
+/// Its witnesses have forgotten too, so nothing else would stop it.
+#[test]
+fn a_deployment_on_one_machine_that_has_lost_its_data_begins_no_second_log() {
+    let site = Site::initialised();
+    assert!(site.up().signal(Signal::INT).success());
+    let machines = site.deployment().topology().unwrap().machines;
+    let move_data = |from: &str, to: &str| {
+        for folder in machines.iter().map(|it| site.deployment().machine(&it.name)) {
+            if folder.path().join(from).exists() {
+                fs::rename(folder.path().join(from), folder.path().join(to)).unwrap();
+            }
+        }
+    };
+    move_data("data", "elsewhere");
+    let mut up = site.start("up");
+    let said = eventually(|| Some(up.output()).filter(|it| it.ends_with('\n')).ok_or_else(String::new));
+    assert!(said.contains("would begin a second log"), "{said}");
+    assert!(!up.ended().success());
+    move_data("elsewhere", "data");
+    site.up();
+}
