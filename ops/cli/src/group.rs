@@ -1,6 +1,6 @@
 //! `tally group`.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::discriminant};
 
 use anyhow::{Result, ensure};
 use deployment::{Core, Group, Phase, Role, Survey};
@@ -170,12 +170,19 @@ pub async fn run(command: Command) -> Result<()> {
             }
             survey.drain(&groups).await?;
             when.apply(survey, &groups).await?;
-            tell_drained(survey, &groups, folder).await?;
-            if wait && survey.phase(GroupId(group)).await? != Phase::Finished {
-                survey.wait_until_finished(GroupId(group)).await?;
-                tell_drained(survey, &groups, folder).await?;
+            let mut told = None;
+            loop {
+                let phase = survey.phase(GroupId(group)).await?;
+                // Hourly releases would otherwise bring a line each.
+                if told.replace(discriminant(&phase)) != Some(discriminant(&phase)) {
+                    tell_phase(survey, GroupId(group), &phase, folder);
+                    tell_vacancy(survey);
+                }
+                if !wait || phase == Phase::Finished {
+                    return Ok(());
+                }
+                survey.wait_for_next_phase(GroupId(group), &phase).await?;
             }
-            Ok(())
         }
         &Rebuild { group, ref regions, .. } => {
             let names = Vec::from_iter(
@@ -243,21 +250,32 @@ pub async fn tell_added(survey: &mut Survey, groups: &[Group]) -> Result<()> {
 /// Says when each of these drained groups can be stopped.
 pub async fn tell_drained(survey: &mut Survey, groups: &[Group], folder: &Folder) -> Result<()> {
     for &Group { id, .. } in groups {
-        let (_, advice) = describe(survey.phase(id).await?);
-        let until = survey.drained_from(id).map(|day| format!("offered until {}", midnight(day)));
-        let state = until.unwrap_or_else(|| "no longer offered".to_owned());
-        say!("Group {id} is {state}, and {advice}: tally group remove{} {id}", folder.option());
+        let phase = survey.phase(id).await?;
+        tell_phase(survey, id, &phase, folder);
     }
+    tell_vacancy(survey);
+    Ok(())
+}
+
+fn tell_phase(survey: &Survey, id: GroupId, phase: &Phase, folder: &Folder) {
+    let until = survey.drained_from(id).map(|day| format!("offered until {}", midnight(day)));
+    let (state, (_, advice)) = (until.unwrap_or_else(|| "no longer offered".to_owned()), describe(phase));
+    match phase {
+        Phase::Silent { .. } => say!("Group {id} is {state}, but {advice}."),
+        _ => say!("Group {id} is {state}, and {advice}: tally group remove{} {id}", folder.option()),
+    }
+}
+
+fn tell_vacancy(survey: &Survey) {
     if let Some(day) = survey.vacant_until() {
         say!("Until {}, phones whose group has left keep their warnings and send nothing.", midnight(day));
     }
-    Ok(())
 }
 
 async fn list(survey: &mut Survey, json: bool) -> Result<()> {
     let (mut rows, mut documents) = (Vec::new(), Vec::new());
     for group @ Group { id, build, .. } in &survey.groups()? {
-        let ((state, note), replicas) = (describe(survey.phase(*id).await?), group.machines.len());
+        let ((state, note), replicas) = (describe(&survey.phase(*id).await?), group.machines.len());
         let weight = survey.offered_weight(*id);
         let note = coming_weight(survey, group).filter(|_| state == "serving").unwrap_or(note);
         documents.push(serde_json::json!({
@@ -304,8 +322,8 @@ fn group_and_weight(text: &str) -> Result<(GroupId, Weight), &'static str> {
 }
 
 /// Its name, and what it means for the operator.
-pub fn describe(phase: Phase) -> (&'static str, String) {
-    match phase {
+fn describe(phase: &Phase) -> (&'static str, String) {
+    match *phase {
         Phase::Joining => ("joining", "has given no usable key; see `tally status`".to_owned()),
         Phase::Ready { from } => ("ready", format!("will serve from {}", midnight(from))),
         Phase::Serving => ("serving", String::new()),
@@ -328,6 +346,7 @@ pub fn describe(phase: Phase) -> (&'static str, String) {
             "draining",
             "stores other groups' uploads or counts; it can be stopped once their releases are out, and a week after the last hour that it stores".to_owned(),
         ),
+        Phase::Silent { ref machines } => ("draining", deployment::may_keep_counts(machines)),
         Phase::Finished => ("finished", "can be stopped now".to_owned()),
     }
 }

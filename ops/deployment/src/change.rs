@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use configuration::Configuration;
 use front::api;
 use ledger::Lineup;
@@ -21,6 +21,7 @@ use transport::Bytes;
 use crate::{
     Binaries, Group, Machine, NodeStatus, Operator, Phase, Role, Survey,
     extend::{Editing, groups_of},
+    may_keep_counts,
     survey::{follow_to_the_end, lacks_group, persist},
     triples::triples_of,
 };
@@ -255,9 +256,9 @@ impl Survey {
             && !groups_of(&self.deployment.topology()?).contains_key(&group))
     }
 
-    /// Waits for as long as it takes for the drained `group` to be [finished](Phase::Finished).
-    pub async fn wait_until_finished(&mut self, group: GroupId) -> Result<()> {
-        while self.phase(group).await? != Phase::Finished {
+    /// Waits for as long as it takes for `group` to leave this `phase`.
+    pub async fn wait_for_next_phase(&mut self, group: GroupId, phase: &Phase) -> Result<()> {
+        while self.phase(group).await? == *phase {
             self.look_again().await?;
         }
         Ok(())
@@ -297,16 +298,16 @@ impl Survey {
     }
 
     async fn require_finished(&mut self, group: GroupId) -> Result<()> {
-        let phase = self.phase(self.group(group)?.id).await?;
-        ensure!(
-            matches!(phase, Phase::Finished | Phase::Storing),
-            "group {group} is still needed; once it is drained, `tally group list` says until when"
-        );
-        ensure!(
-            phase == Phase::Finished && !self.stores_others_counts(group).await?,
-            "group {group} is still needed, since it stores other groups' uploads or counts until their releases are out, and for a week for phones' verdicts"
-        );
-        Ok(())
+        match self.phase(self.group(group)?.id).await? {
+            Phase::Finished => Ok(()),
+            Phase::Silent { machines } => bail!("group {group} {}", may_keep_counts(&machines)),
+            Phase::Storing => bail!(
+                "group {group} is still needed, since it stores other groups' uploads or counts until their releases are out, and for a week for phones' verdicts"
+            ),
+            _ => {
+                bail!("group {group} is still needed; once it is drained, `tally group list` says until when")
+            }
+        }
     }
 
     /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again. This
@@ -502,8 +503,8 @@ impl Survey {
         if triples.is_subset(&self.config.drained) {
             for group in triples {
                 ensure!(
-                    self.phase(group).await? != Phase::Finished,
-                    "new nodes would wait for the stores of group {group}, which is finished; run `tally group remove {group}` first"
+                    !matches!(self.phase(group).await?, Phase::Finished | Phase::Silent { .. }),
+                    "new nodes would wait for the stores of group {group}, whose own work is done; run `tally group remove {group}` first"
                 );
             }
         }

@@ -55,7 +55,7 @@ pub struct Group {
 }
 
 /// Where a group stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Phase {
     /// It is not drained, but has given no key that phones can be offered.
     Joining,
@@ -77,6 +77,11 @@ pub enum Phase {
     Unwitnessed,
     /// Its own work is done, but its triple stores uploads or counts that other groups need.
     Storing,
+    /// Its own work is done, but its triple may store counts that other groups need.
+    Silent {
+        /// Those that have not said what they store, and are not declared lost.
+        machines: Vec<String>,
+    },
     /// It is drained, and nothing will ever need it again.
     Finished,
 }
@@ -162,15 +167,12 @@ impl Survey {
             };
             ends.extend(needed.then_some(slots.end));
         }
-        let idle = if self.shows_drain(group) { Phase::Finished } else { Phase::Unwitnessed };
-        let until = ends.iter().map(|end| end.time() + GRACE_SECONDS).chain(self.verdicts_end(group)).max();
-        if (until, idle) == (None, Phase::Finished)
-            && (self.stores_uncounted_uploads(group)?
-                || matches!(self.stores_others_counts(group).await, Ok(true)))
-        {
-            return Ok(Phase::Storing);
+        match ends.iter().map(|end| end.time() + GRACE_SECONDS).chain(self.verdicts_end(group)).max() {
+            Some(until) => Ok(Phase::Draining { releases: ends.len() - open_keys, until }),
+            None if !self.shows_drain(group) => Ok(Phase::Unwitnessed),
+            None if self.stores_uncounted_uploads(group)? => Ok(Phase::Storing),
+            None => self.phase_of_stores(group).await,
         }
-        Ok(until.map_or(idle, |until| Phase::Draining { releases: ends.len() - open_keys, until }))
     }
 
     /// When the lists of the last day on which `group` was offered expire, unless they have. Until then a phone with no receipt may

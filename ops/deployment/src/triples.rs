@@ -5,8 +5,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use configuration::{Document, Triple};
+use futures_util::future::join_all;
 use node::NodeConfig;
 use protocol::{GroupId, Hash, Slot};
 use segment::{NodeId, Record, Round};
@@ -14,8 +15,8 @@ use serde_json::json;
 use transport::{Client, Party};
 
 use crate::{
-    Deployment, MachineFolder, Node, NodeStatus, Operator, Role, Service, Survey, Topology, host::Common,
-    segments_key::segments_seed, survey::persist,
+    Deployment, MachineFolder, Node, NodeStatus, Operator, Phase, Role, Service, Survey, Topology,
+    host::Common, segments_key::segments_seed, survey::persist,
 };
 
 /// Group 2's nodes are 2001 and so on. So two copies of `admin/` cannot give out one number.
@@ -28,6 +29,16 @@ const TEST_RESERVE_BYTES: u64 = 4 << 20;
 pub const NO_NUMBER: NodeId = NodeId(0);
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(10);
+
+const ONLY_IF_GONE: &str = "Run `tally machine lost` only for a disk that is gone for good, since that loses the releases which need it";
+
+/// What to tell an operator of a drained group whose `machines` are [silent](Phase::Silent).
+pub fn may_keep_counts(machines: &[String]) -> String {
+    let machines = machines.join(", ");
+    format!(
+        "may keep other groups' counts, and there is no answer from {machines}: start them. {ONLY_IF_GONE}"
+    )
+}
 
 /// The triples as they were first made.
 pub(crate) fn triples_of(topology: &Topology) -> Result<BTreeMap<GroupId, Triple>> {
@@ -113,36 +124,31 @@ impl MachineFolder {
 }
 
 impl Survey {
-    /// Whether the triple of `group` keeps another shard's counts, or a draft, as it does after that shard's own triple was down.
-    /// Unless one store does, it fails if any is silent, since the others may have lost their disks.
-    pub(crate) async fn stores_others_counts(&self, group: GroupId) -> Result<bool> {
+    /// Where `group` stands once the log needs nothing of it. Its triple may keep another shard's counts, or a draft, as it does
+    /// after that shard's own triple was down. Each store must deny that, since the others may have lost their disks.
+    pub(crate) async fn phase_of_stores(&self, group: GroupId) -> Result<Phase> {
         let document = &self.config.document;
         let client = Client::holding(self.deployment.operator_token()?.shown_to(Party::Aggregator));
         let is_needed = |file| {
             node::is_draft(&file)
                 || node::shard_of(&file).is_some_and(|it| self.home_of(it) != group && document.is_shard(it))
         };
-        let mut outcome = Ok(false);
-        for node in self.writers_of(group)?.into_iter().filter(|_| self.has_another_shard(group)) {
-            let Ok((_, id)) = find(&document.triples, &node.machine) else { continue };
-            if document.lost_nodes.contains(&id) {
-                continue;
-            }
+        let stores = self.writers_of(group)?.into_iter().filter_map(|node| {
+            let (_, id) = find(&document.triples, &node.machine).ok()?;
             let store =
                 store::Remote::new(client.clone(), NodeId(id), node.address(Service::Main), LIST_TIMEOUT);
-            match store.list_files().await.map(|files| files.into_iter().any(is_needed)) {
-                Ok(true) => return Ok(true),
+            (self.has_another_shard(group) && !document.lost_nodes.contains(&id))
+                .then_some(async move { (node.machine, store.list_files().await) })
+        });
+        let mut machines = Vec::new();
+        for (machine, files) in join_all(stores).await {
+            match files.map(|files| files.into_iter().any(is_needed)) {
+                Ok(true) => return Ok(Phase::Storing),
                 Ok(false) => {}
-                Err(_) => {
-                    let machine = node.machine;
-                    outcome = Err(anyhow!(
-                        "group {group} may keep other groups' counts, and {machine} does not answer; start it, or run \
-                         `tally machine lost {machine}`"
-                    ));
-                }
+                Err(_) => machines.push(machine),
             }
         }
-        outcome
+        Ok(if machines.is_empty() { Phase::Finished } else { Phase::Silent { machines } })
     }
 
     /// Waits until each node of the removed `group` has said that it takes nothing more, unless there is no other shard to give it any.
@@ -155,7 +161,8 @@ impl Survey {
             for (Node { machine, .. }, status) in nodes.iter().zip(operator.statuses(&nodes).await) {
                 ensure!(
                     status.is_ok_and(|status| status.is_closed),
-                    "{machine} may still take other groups' uploads or counts; have it run this release, or run `tally machine lost {machine}`"
+                    "{machine} may still take other groups' uploads or counts; have it run this release. \
+                     {ONLY_IF_GONE}"
                 );
             }
             Ok(())

@@ -112,3 +112,23 @@ async fn a_group_is_not_removed_by_a_log_that_may_be_behind() {
     eventually(|| stage.site.run("group remove 1"));
     assert_eq!(stage.groups(), [0]);
 }
+
+/// While they are silent, nobody can tell whether they have the only copy of another group's counts.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drained_group_is_not_called_finished_while_its_nodes_are_silent() {
+    let stage = Stage::made(2, None);
+    stage.start_group(None);
+    let ledger = stage.site.deployment().ledger().unwrap();
+    persist(async || ledger.edit(|config| _ = config.drained.insert(GroupId(1))).await).await;
+    stage.start_group(Some(GroupId(0)));
+    eventually(|| stage.site.run("build publish --commit one"));
+    stage.cluster.wait_for_offer(crate::site::PATIENCE).await.unwrap();
+    let list = eventually(|| stage.site.run("group list"));
+    assert!(crate::site::has_row(&list, "1 draining") && list.contains("aggregator-1-3"), "{list}");
+
+    let mut waiting = stage.site.start("group drain 1 --wait");
+    waiting.wait_for("may keep other groups' counts");
+    stage.start_group(Some(GroupId(1)));
+    let (status, said) = (waiting.ended(), waiting.output());
+    assert!(status.success() && said.contains("can be stopped now"), "{said}");
+}
