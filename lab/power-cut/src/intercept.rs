@@ -49,7 +49,7 @@ pub fn fail_reads_of_this_thread_while(
     calls_of_this_thread(&[libc::SYS_read, libc::SYS_pread64], move |descriptor, call| {
         let [_, _, count, at, ..] = call.args;
         let range = if i64::from(call.nr) == libc::SYS_read { 0..u64::MAX } else { at..at + count };
-        if fails(range) && descriptor.read_link().is_ok_and(|it| it == file) {
+        if descriptor.read_link().is_ok_and(|it| it == file) && fails(range) {
             Reply::Failure
         } else {
             Reply::AsUsual

@@ -67,7 +67,7 @@ struct Archives {
     lists: BTreeMap<Name, FileArchive>,
 }
 
-/// Why a snapshot cannot be written, however well the disk works from now on.
+/// Why a snapshot cannot be written, however well the disk takes writes.
 #[derive(Debug, thiserror::Error)]
 #[error("some entries can no longer be read from the old file")]
 pub(crate) struct EntriesLost;
@@ -103,22 +103,31 @@ pub enum OpenError {
 impl Disk {
     /// Reads the file in `folder`, which only this process may be using. An earlier process may have written some of that and
     /// failed to sync it, so nobody may be told of it until it has been [written anew](Self::create).
+    ///
+    /// A file that cannot be read just now is given up as damaged.
     pub fn read(folder: &Path) -> Result<(Stored, Condition), OpenError> {
+        if let Some(found) = Self::read_if_readable(folder)? {
+            return Ok(found);
+        }
+        fs::rename(folder.join(FILE), folder.join(DAMAGED))?;
+        Ok((Stored::default(), Condition::Damaged))
+    }
+
+    /// The same, but a file that cannot be read just now gives `None`, and is left as it is.
+    pub(crate) fn read_if_readable(folder: &Path) -> Result<Option<(Stored, Condition)>, OpenError> {
         platform::create_folder(folder)?;
         let file = File::open(folder.join(FILE)).map_err(OpenError::Io);
         let (stored, condition) = match file.and_then(|file| replay(Box::new(file))) {
             Err(OpenError::Io(error)) if error.kind() == ErrorKind::NotFound => {
                 (Stored::default(), Condition::Whole)
             }
-            Err(OpenError::Io(error)) if error.raw_os_error() == Some(libc::EIO) => {
-                (Stored::default(), Condition::Damaged)
-            }
+            Err(OpenError::Io(error)) if error.raw_os_error() == Some(libc::EIO) => return Ok(None),
             read => read?,
         };
         if condition == Condition::Damaged {
             fs::rename(folder.join(FILE), folder.join(DAMAGED))?;
         }
-        Ok((stored, condition))
+        Ok(Some((stored, condition)))
     }
 
     /// Whether the file in `folder` can be read to its end. Nothing may be writing to it.

@@ -20,7 +20,7 @@ impl Read {
         self.found.as_ref()
     }
 
-    /// An end within what was found that these answers prove to be committed. A later read may prove less.
+    /// An end within what was found that these answers prove to be committed. A late answer may prove more, and a later read less.
     pub fn committed(&self) -> Option<End> {
         self.committed_vote().map(|vote| vote.end)
     }
@@ -51,11 +51,11 @@ impl Machine for Read {
     }
 
     fn on_answer(&mut self, call: Call, answer: Option<Answer>) {
-        if self.found.is_none()
+        if (self.found.is_none() || matches!(call.request, Request::Read(_)))
             && let Some((receipt, outcome)) = self.caller.receive(&call, answer)
         {
             self.survey.hear(&mut self.caller, &call, receipt, outcome);
-            self.found = self.survey.conclude(&mut self.caller);
+            self.found = self.found.take().or_else(|| self.survey.conclude(&mut self.caller));
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
-    future::pending,
+    future::{pending, ready},
     io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, RwLock},
@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use axum::{Router, body::Body, extract::State, http, response::IntoResponse, routing::post};
-use futures_util::{FutureExt, future::join_all};
+use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use platform::Seed;
 use tokio::{
     sync::{Notify, watch},
@@ -21,8 +21,8 @@ use tokio::{
 use transport::{Bytes, Problem, StatusCode, read_body};
 
 use crate::{
-    Ancestry, Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, Machine,
-    Message, Name, Owner, ProcessId, PublicKey, Request, Seat, Status, Stored, Vote,
+    Ancestry, Answer, Call, Change, Condition, DecodeError, Disk, Draft, Keeper, Keepers, Keys, List,
+    Machine, Message, Name, Outcome, Owner, ProcessId, PublicKey, Request, Seat, Status, Stored, Vote,
     client::PATH,
     disk::{
         EntriesLost,
@@ -89,15 +89,11 @@ impl Server {
             .position(|seat| seat.key == own)
             .context("this keeper's key is in none of the seats")?;
         let peers = Keepers::new(MAX_SUMMARY_BYTES, &seats, keys.clone(), seed.bytes())?;
-        let (stored, condition) = Disk::read(&folder).with_context(|| folder.display().to_string())?;
-        let disk = Disk::create(&folder, &stored);
-        if condition == Condition::Damaged {
-            tracing::warn!(
-                "the registers in {} are damaged, and will be copied from the other keepers",
-                folder.display()
-            );
-        }
-        let keeper = Keeper::start(peers.seats(), seat, keys, ProcessId::generate(), stored);
+        let found = Disk::read_if_readable(&folder).with_context(|| folder.display().to_string())?;
+        let stored = found.map(|found| noting_damage(&folder, found));
+        let disk = stored.as_ref().map(|stored| Disk::create(&folder, stored));
+        let keeper =
+            Keeper::start(peers.seats(), seat, keys, ProcessId::generate(), stored.unwrap_or_default());
         let senders = (owners.iter().map(|(owner, key)| (Sender::Owner(*owner), *key)))
             .chain(seats.iter().enumerate().map(|(seat, it)| (Sender::Peer(seat), it.key)));
         let link = |(sender, key)| Some((sender, LinkKey::from_sender(seed.bytes(), key)?));
@@ -115,12 +111,18 @@ impl Server {
                 changes_made: 1,
             }),
             has_changes: Notify::new(),
-            synced: watch::Sender::new(disk.is_ok().into()),
+            synced: watch::Sender::new(disk.as_ref().is_some_and(Result::is_ok).into()),
             file: watch::Sender::new(None),
             disk_problem: watch::Sender::new(None),
         }));
         let running = server.clone();
-        Ok((server, async move { running.run(folder, disk, peers).await }))
+        Ok((server, async move {
+            let disk = match disk {
+                Some(disk) => disk,
+                None => running.read_later(&folder, &peers).await,
+            };
+            running.run(folder, disk, peers).await
+        }))
     }
 
     /// `POST /register`, for the owners and the peers.
@@ -162,14 +164,81 @@ impl Server {
 
     /// Answers once all that the answer could depend on is synced.
     pub async fn answer(&self, request: Request) -> Answer {
+        // Its file may not have been read yet.
+        self.until_synced(1).await;
         let (answer, changes_made) = self.change(|keeper, ancestry| ancestry.handle(keeper, request));
-        self.0
-            .synced
-            .subscribe()
-            .wait_for(|synced| *synced >= changes_made)
-            .await
-            .expect("we hold the sender");
+        self.until_synced(changes_made).await;
         answer
+    }
+
+    async fn until_synced(&self, changes: u64) {
+        if *self.0.synced.borrow() < changes {
+            self.0
+                .synced
+                .subscribe()
+                .wait_for(|synced| *synced >= changes)
+                .await
+                .expect("we hold the sender");
+        }
+    }
+
+    /// Every keeper's reads may fail together, and for only a moment. So it gives its file up only once it has heard from a keeper
+    /// in each quorum, which answer only after they have read their own.
+    async fn read_later(&self, folder: &Path, peers: &Keepers) -> io::Result<Disk> {
+        self.0.disk_problem.send_replace(Some("its file cannot be read".into()));
+        tracing::warn!("cannot read the registers in {}, and answers wait", folder.display());
+        let stored = loop {
+            let may_give_up = self.enough_peers(peers, &Request::Lineage, |_| true).await;
+            let path = folder.to_owned();
+            let read =
+                move || if may_give_up { Disk::read(&path).map(Some) } else { Disk::read_if_readable(&path) };
+            match blocking(move || read().map_err(io::Error::other)).await {
+                Ok(Some(found)) => break noting_damage(folder, found),
+                Ok(None) => {}
+                Err(why) => _ = self.0.disk_problem.send_replace(Some(why.to_string())),
+            }
+            tokio::time::sleep(RETRY_DISK_AFTER).await;
+        };
+        let Memory { keeper, owners, .. } = &mut *self.memory();
+        *keeper = Keeper::start(
+            peers.seats(),
+            self.0.seat,
+            Keys::public(owners.clone()),
+            ProcessId::generate(),
+            stored,
+        );
+        Err(io::Error::other("its file is to be written anew"))
+    }
+
+    /// Whether some old entries cannot be read here, and can at the peers. Their reads may be failing too, and only for a moment.
+    async fn peers_can_read_more(&self, peers: &Keepers) -> bool {
+        let stored = self.memory().keeper.stored().clone();
+        let Ok(Some((name, span))) = spawn_blocking(move || stored.first_unreadable()).await else {
+            return false;
+        };
+        let ours = self.voted(name).map(|vote| vote.ballot);
+        let suffices = |outcome| match outcome {
+            // Each of the issuer's ballots begins a list that replaces the last.
+            Outcome::Entries(Some(vote), _) if name == Name::ISSUER && Some(vote.value.ballot) > ours => true,
+            Outcome::Entries(_, page) => List::default().stage_if_wanted(page, &[span]).is_some(),
+            _ => false,
+        };
+        self.enough_peers(peers, &Request::Fetch(name, span), suffices).await
+    }
+
+    /// Whether a keeper in each quorum answers `request` as is `wanted`.
+    async fn enough_peers(
+        &self,
+        peers: &Keepers,
+        request: &Request,
+        wanted: impl Fn(Outcome) -> bool,
+    ) -> bool {
+        let (seats, needed) = (peers.seats().count(), peers.seats().meeting_every_quorum());
+        let others = (0..seats).filter(|seat| *seat != self.0.seat);
+        let calls = FuturesUnordered::from_iter(others.map(|seat| peers.call(seat, request)));
+        let answers =
+            calls.filter_map(|answer| ready(answer.is_ok_and(|it| wanted(it.outcome)).then_some(())));
+        answers.take(needed).count().await == needed
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut Keeper, &mut Ancestry) -> T) -> (T, u64) {
@@ -183,13 +252,13 @@ impl Server {
         (result, *changes_made)
     }
 
-    /// A keeper whose old entries can no longer be read starts again in place, as a new process with no lineage.
+    /// A keeper whose old entries can be read only at its peers starts again in place, as a new process with no lineage.
     async fn run(&self, folder: PathBuf, mut disk: io::Result<Disk>, peers: Keepers) -> Infallible {
         loop {
             let joining = async { tokio::join!(self.catch_up(&peers), self.learn_lineages(&peers)) };
             let lost = tokio::select! {
                 biased;
-                lost = self.keep_writing(&folder, disk) => lost,
+                lost = self.keep_writing(&folder, disk, &peers) => lost,
                 never = joining.then(|_| pending()) => return never,
                 never = keep_scrubbing(&self.0.file, || self.0.has_changes.notify_one()) => return never,
             };
@@ -225,14 +294,16 @@ impl Server {
     }
 
     /// A failed sync may have lost any write before it. Memory still has them all, so the file is then written anew.
-    async fn keep_writing(&self, folder: &Path, mut disk: io::Result<Disk>) -> EntriesLost {
+    async fn keep_writing(&self, folder: &Path, mut disk: io::Result<Disk>, peers: &Keepers) -> EntriesLost {
         loop {
             let error = match disk {
                 Ok(disk) => self.append_and_compact(folder, disk).await,
                 Err(error) => error,
             };
             self.0.file.send_replace(None);
-            if error.get_ref().is_some_and(|cause| cause.is::<EntriesLost>()) {
+            if error.get_ref().is_some_and(|cause| cause.is::<EntriesLost>())
+                && self.peers_can_read_more(peers).await
+            {
                 return EntriesLost;
             }
             if self.0.disk_problem.send_replace(Some(error.to_string())).is_none() {
@@ -358,6 +429,16 @@ async fn serve(
     }
     let answer = server.answer(request).await.encode();
     Ok(([(MAC_HEADER, key.sign_answer(&mac, &answer))], answer))
+}
+
+fn noting_damage(folder: &Path, (stored, condition): (Stored, Condition)) -> Stored {
+    if condition == Condition::Damaged {
+        tracing::warn!(
+            "the registers in {} are damaged, and will be copied from the other keepers",
+            folder.display()
+        );
+    }
+    stored
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Horizon, List, Name, Owner, Page, Signed, State, Vote, disk::EntriesLost};
+use crate::{Ballot, Horizon, List, Name, Owner, Page, Signed, Span, State, Vote, disk::EntriesLost};
 
 pub(crate) const ENTRIES_PER_CHANGE: u64 = 256;
 /// No change takes more, besides its entries.
@@ -75,6 +75,17 @@ impl Stored {
         });
         let horizons = self.horizons.values().map(|horizon| Some(Change::Finish(*horizon)));
         horizons.chain(registers).chain(self.has_caught_up.then_some(Some(Change::CaughtUp)))
+    }
+
+    /// The first part of any list that its archive cannot give just now. It may read them all.
+    pub(crate) fn first_unreadable(&self) -> Option<(Name, Span)> {
+        self.registers.iter().find_map(|(name, Register { list, .. })| {
+            let mut starts = (0..list.archived_length()).step_by(ENTRIES_PER_CHANGE as usize);
+            let from = starts
+                .find(|from| list.page_from(*from, ENTRIES_PER_CHANGE.min(list.length() - from)).is_none())?;
+            let to = list.archived_length().min(from + ENTRIES_PER_CHANGE);
+            Some((*name, Span { from, to, hash: list.hash_at(to)? }))
+        })
     }
 
     /// At least as many bytes as those changes take, with `overhead` for each. It reads no archive.

@@ -33,6 +33,8 @@ pub(crate) struct Blobs<N> {
     folder: Folder,
     /// Those whose names are synced.
     durable: Mutex<BTreeSet<N>>,
+    /// Those of them whose last read failed.
+    unreadable: Mutex<BTreeSet<N>>,
     /// Held through each change, so that the folder and the set agree.
     changing: Mutex<()>,
 }
@@ -52,7 +54,7 @@ impl Name for FileName {
 impl<N: Name> Blobs<N> {
     pub fn open(folder: Folder) -> anyhow::Result<Self> {
         let durable = Mutex::new(folder.stems()?.iter().filter_map(|stem| from_hex(stem)).collect());
-        Ok(Self { folder, durable, changing: Mutex::default() })
+        Ok(Self { folder, durable, unreadable: Mutex::default(), changing: Mutex::default() })
     }
 
     /// `name` is given the bytes' hash.
@@ -66,6 +68,7 @@ impl<N: Name> Blobs<N> {
         if !matches!(self.read(&name), Ok(Some(_))) {
             replace_file(self.path_of(&name), bytes)?;
             lock(&self.durable).insert(name.clone());
+            lock(&self.unreadable).remove(&name);
         }
         Ok(name)
     }
@@ -94,6 +97,10 @@ impl<N: Name> Blobs<N> {
         lock(&self.durable).iter().cloned().collect()
     }
 
+    pub fn unreadable(&self) -> Vec<N> {
+        lock(&self.unreadable).iter().cloned().collect()
+    }
+
     pub fn delete(&self, name: N) -> Result<(), Error> {
         let _changing = lock(&self.changing);
         self.remove(&name)
@@ -103,13 +110,19 @@ impl<N: Name> Blobs<N> {
         if !lock(&self.durable).contains(name) {
             return Ok(None);
         }
-        let bytes = unless_missing(fs::read(self.path_of(name)))?;
+        let bytes = unless_missing(fs::read(self.path_of(name))).inspect_err(|error| {
+            if lock(&self.unreadable).insert(name.clone()) {
+                tracing::warn!("cannot read {}: {error}", self.path_of(name).display());
+            }
+        })?;
+        lock(&self.unreadable).remove(name);
         bytes.filter(|it| Hash::of(it) == name.hash()).map(|it| Some(it.into())).ok_or(Error::Damaged)
     }
 
     fn remove(&self, name: &N) -> Result<(), Error> {
         self.folder.remove(to_hex(name))?;
         lock(&self.durable).remove(name);
+        lock(&self.unreadable).remove(name);
         Ok(self.folder.sync()?)
     }
 

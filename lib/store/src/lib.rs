@@ -101,6 +101,11 @@ impl Store {
         self.0.is_hung.store(is_hung, Relaxed);
     }
 
+    /// As it was last [told](Self::set_hung).
+    pub fn is_hung(&self) -> bool {
+        self.0.is_hung.load(Relaxed)
+    }
+
     /// Whether it has been given uploads to keep within the last `time`. Someone may then be waiting for a receipt.
     pub fn was_written_within(&self, time: Duration) -> bool {
         lock(&self.0.written).is_some_and(|at| at.elapsed() < time)
@@ -200,6 +205,11 @@ impl Store {
     /// The files that are here, in order.
     pub fn list_files(&self) -> Vec<FileName> {
         self.0.files.list()
+    }
+
+    /// The files whose last read failed. They are still listed, since they may be whole. A put replaces one.
+    pub fn unreadable_files(&self) -> Vec<FileName> {
+        self.0.files.unreadable()
     }
 
     /// Deletes a file. It works on a full disk.

@@ -53,6 +53,8 @@ struct Index {
     outlines: Outlines,
     /// The blocks whose last read failed.
     unread: BTreeSet<Place>,
+    /// Those of `places` whose last read failed. They may be whole, so they are still listed.
+    unreadable: BTreeSet<Place>,
 }
 
 /// An index for which every block has been read.
@@ -128,8 +130,12 @@ impl Log {
     pub fn get_if_indexed(&self, name: BatchName) -> Result<Option<Bytes>, Error> {
         let Some(place) = self.loaded_index()?.places.get(&key(&name)).copied() else { return Ok(None) };
         let path = self.folder.path_of(self.stem(place.file));
-        let file = unless_missing(File::open(&path))?;
-        match file.map(|file| read_record(&file, place.offset)).transpose()?.flatten() {
+        let found = self.read_at(place);
+        match found {
+            Ok(_) => lock(&self.index).unreadable.remove(&place),
+            Err(_) => lock(&self.index).unreadable.insert(place),
+        };
+        match found? {
             Some((found, bytes)) if found == name => Ok(Some(bytes)),
             _ => {
                 // It may only have been deleted meanwhile.
@@ -169,12 +175,17 @@ impl Log {
     }
 
     pub fn list(&self) -> Result<Listing, Error> {
-        Ok(self.whole_index()?.0.listing())
+        let Whole(index) = self.whole_index()?;
+        let mut listing = Listing::from_iter(index.places.keys().copied());
+        listing.is_firsthand = index.is_firsthand;
+        Ok(listing)
     }
 
     /// There may be more, in blocks that cannot be read.
     pub fn list_readable(&self) -> Result<Listing, Error> {
-        self.list().or_else(|_| Ok(self.loaded_index()?.listing()))
+        let index = self.whole_index().map(|whole| whole.0).or_else(|_| self.loaded_index())?;
+        let readable = index.places.iter().filter(|(_, place)| !index.unreadable.contains(place));
+        Ok(readable.map(|(key, _)| *key).collect())
     }
 
     /// Notes that this process has stored the first batch for the segment's opener.
@@ -194,6 +205,7 @@ impl Log {
             index.files.remove(&number);
             index.places.retain(|_, place| place.file != number);
             index.unread.retain(|place| place.file != number);
+            index.unreadable.retain(|place| place.file != number);
         }
         Ok(self.folder.sync()?)
     }
@@ -223,10 +235,13 @@ impl Log {
         )))
     }
 
-    fn reread(&self, place: Place) -> io::Result<()> {
+    fn read_at(&self, place: Place) -> io::Result<Option<(BatchName, Bytes)>> {
         let file = unless_missing(File::open(self.folder.path_of(self.stem(place.file))))?;
-        let found = file.map(|file| read_record(&file, place.offset)).transpose()?.flatten();
-        let found = found.filter(|(name, _)| name.segment == self.segment);
+        Ok(file.map(|file| read_record(&file, place.offset)).transpose()?.flatten())
+    }
+
+    fn reread(&self, place: Place) -> io::Result<()> {
+        let found = self.read_at(place)?.filter(|(name, _)| name.segment == self.segment);
         let outline = found.as_ref().and_then(|(name, bytes)| Outline::of(*name, bytes));
         let mut index = lock(&self.index);
         // The segment may have been deleted meanwhile.
@@ -301,14 +316,6 @@ impl Log {
 
     fn stem(&self, number: u32) -> String {
         format!("{}-{number}", to_hex(&self.segment))
-    }
-}
-
-impl Index {
-    fn listing(&self) -> Listing {
-        let mut listing = Listing::from_iter(self.places.keys().copied());
-        listing.is_firsthand = self.is_firsthand;
-        listing
     }
 }
 

@@ -202,7 +202,7 @@ impl Proposer {
         let shelves = &self.store.shelves;
         let copying = self.repair.keep_copying(shelves, &self.elector, &self.succession);
         let looking = lost::keep_looking(&self.log, &self.store, &self.lost_blobs);
-        tokio::join!(copying, keep_scrubbing(shelves), looking).0
+        tokio::join!(copying, keep_scrubbing(&self.store), looking).0
     }
 
     fn routes_for_clients(&self, api: Api) -> Router {

@@ -137,3 +137,16 @@ fn a_vote_that_a_follower_learns_of_only_while_fetching_proves_no_commit() {
         (2, Some(1))
     );
 }
+
+#[test]
+fn a_late_answer_proves_to_a_reader_what_a_keeper_that_lags_could_not() {
+    let mut bench = Bench::new(Seats::Four);
+    let mut leader = bench.lead(Name::Log, &[1, 2, 3]);
+    let end = leader.machine.append("entry".into()).unwrap();
+    bench.run(&mut leader, &[1, 2, 3]);
+    let mut reader = Driven::new(bench.caller(Name::Log).read());
+    bench.run(&mut reader, &[0, 1, 2]);
+    assert_eq!((reader.machine.found().unwrap().vote.unwrap().end, reader.machine.committed()), (end, None));
+    bench.step(&mut reader, &[3]);
+    assert_eq!(reader.machine.committed(), Some(end));
+}

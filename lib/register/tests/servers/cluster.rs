@@ -92,6 +92,18 @@ impl Cluster {
         assert!(self.processes[seat].replace(command.spawn().unwrap()).is_none());
     }
 
+    /// Runs it on a thread of this process, where reads of its file fail while `fails` says so. It cannot be stopped.
+    pub fn start_with_reads_failing(&self, seat: usize, fails: impl Fn() -> bool + Send + 'static) {
+        let (setup, listener) =
+            (setup(seat, self.seats.clone(), &self.folder(seat)), self.listeners[seat].try_clone().unwrap());
+        std::thread::spawn(move || {
+            power_cut::fail_reads_of_this_thread_while(&setup.folder.join("registers"), move |_| fails())
+                .unwrap();
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            runtime.block_on(keep(setup, listener));
+        });
+    }
+
     pub fn kill(&mut self, seat: usize) {
         if let Some(mut process) = self.processes[seat].take() {
             assert!(
@@ -139,10 +151,14 @@ async fn keeper_process() {
     let Ok(seat) = env::var("SEAT") else { return };
     set_parent_process_death_signal(Some(Signal::KILL)).unwrap();
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned().unwrap());
-    listener.set_nonblocking(true).unwrap();
     let (seats, folder) = (seats(env::var("ADDRESSES").unwrap().split(' ')), env::var("FOLDER").unwrap());
-    let (server, work) = Server::open(setup(seat.parse().unwrap(), seats, folder.as_ref())).unwrap();
+    keep(setup(seat.parse().unwrap(), seats, folder.as_ref()), listener).await;
+}
+
+async fn keep(setup: Setup, listener: TcpListener) {
+    listener.set_nonblocking(true).unwrap();
+    let identity = Identity::of(setup.seed.bytes());
+    let (server, work) = Server::open(setup).unwrap();
     tokio::spawn(work);
-    let identity = Identity::of(&keeper_seed(seat.parse().unwrap()));
     match transport::serve_as(listener.try_into().unwrap(), identity, server.routes()).await {}
 }

@@ -5,3 +5,4 @@ mod cost;
 mod faults;
 mod routes;
 mod syncs;
+mod unreadable;

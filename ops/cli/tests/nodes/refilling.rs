@@ -124,3 +124,25 @@ async fn a_restored_node_seals_the_segment_that_it_opened_after_its_backup() {
     eventually("its seal", async || (!its_own().await.contains(&later)).then_some(()).context("it is open"))
         .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_cannot_be_read_is_replaced_before_its_node_is_ready() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    let node = nodes(&stage)[0];
+    let digests = crate::stage::eventually("the hour's digests", async || {
+        let files = std::fs::read_dir(node.data_folder().join("store/files"))?.flatten();
+        let mut files = files.filter(|file| file.metadata().is_ok_and(|it| it.len() == 10 * 16));
+        anyhow::Context::context(files.next().map(|file| file.path()), "it lacks them")
+    })
+    .await;
+    node.kill();
+    let bytes = std::fs::read(&digests).unwrap();
+    // A link to a folder can be listed and replaced, and never read.
+    std::fs::remove_file(&digests).unwrap();
+    std::os::unix::fs::symlink(stage.folder.path(), &digests).unwrap();
+    until_status_passes(&stage).await;
+    assert_eq!(std::fs::read(&digests).map_err(|why| why.to_string()), Ok(bytes));
+}

@@ -11,6 +11,7 @@ use tokio::{sync::watch, time::sleep};
 use super::{
     remote::{fetch_from, names_at},
     shelves::Shelves,
+    store::BlobStore,
 };
 use crate::{
     election::{elector::Elector, succession::Succession},
@@ -100,11 +101,21 @@ async fn falls_silent(elector: &Elector, peer: &Peer) {
     }
 }
 
-pub(crate) async fn keep_scrubbing(shelves: &Shelves) {
+pub(crate) async fn keep_scrubbing(store: &BlobStore) {
+    let shelves = &store.shelves;
     loop {
         sleep(SCRUB_PAUSE).await;
         for name in shelves.list().1 {
-            let bytes = shelves.get(name).await.ok().flatten().map_or(0, |blob| blob.len() as u64);
+            let bytes = match shelves.get(name).await {
+                Ok(blob) => blob.map_or(0, |blob| blob.len() as u64),
+                // One that cannot be read is still listed, so no comparison would bring it.
+                Err(_) => {
+                    if let Some(blob) = store.fetch(name).await {
+                        _ = shelves.put(name.0, blob).await;
+                    }
+                    0
+                }
+            };
             sleep(Duration::from_millis(100 + 1000 * bytes / SCRUB_BYTES_PER_SECOND)).await;
         }
     }

@@ -177,7 +177,8 @@ impl Source {
 
 async fn copy_files(node: &Node, mate: &AnyStore) -> Result<(), Setback> {
     let mut lacking = mate.list_files().await?;
-    let held = BTreeSet::from_iter(node.store.list_files());
+    let mut held = BTreeSet::from_iter(node.store.list_files());
+    node.store.unreadable_files().iter().for_each(|name| _ = held.remove(name));
     lacking.retain(|name| !held.contains(name) && Label::of(name).is_some());
     if lacking.is_empty() {
         return Ok(());

@@ -35,7 +35,7 @@ pub(super) async fn keep_sweeping(node: &Node) {
     }
 }
 
-/// A store forgets what it finds damaged, and the next refill brings it back.
+/// A store forgets what it finds damaged, and notes what it cannot read. Then the next refill brings it back.
 pub(super) async fn scrub_files(node: &Node) {
     for name in node.store.list_files() {
         _ = node.store.get_file(name).await;
