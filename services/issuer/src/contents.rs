@@ -90,6 +90,11 @@ impl Contents {
         self.lines.iter().map(|(&(run, name), &check)| (run, Fingerprint { name, check }))
     }
 
+    /// How many keepers' processes it names.
+    pub fn keepers_noted(&self) -> usize {
+        self.processes.iter().flatten().count()
+    }
+
     pub(crate) fn add(&mut self, mut other: Self) {
         other.forget_before(self.manifest.first_run);
         self.forget_before(other.manifest.first_run);

@@ -20,7 +20,7 @@ const DIRECTORY_PATH: &str = "/.well-known/private-token-issuer-directory";
 /// Requests that may be waiting for the account service or a commit.
 const MAX_WAITING: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A first token, one from the spare line, the same again, the refusals that an operator should tell apart, and all others.
 const OUTCOMES: [&str; 9] = [
     "issued",

@@ -1,26 +1,26 @@
 //! The one task that reads and writes the register at the keepers.
 //!
-//! **Invariant.** A request is answered only once its line is committed, and on the holder's own disk. Whoever takes the register
+//! **Invariant.** A request is answered only once its line is committed, and on the disk of the issuer that signs. Whoever takes the register
 //! over finds every such line, and gives that account no other. No timeout plays a part in that. It fails only if the keepers forget
 //! a line *and* the disk of the issuer that signed it is lost: see [`continuity`](crate::continuity).
 //!
 //! Each ballot begins with a snapshot, which replaces the list that was taken over, and says at least as much. So the holder keeps
 //! the list short by moving lines to the [`Archive`], and then taking over from itself.
 //!
-//! The others are standbys. They copy what is committed, forward their requests, and take over when the votes stand still.
+//! The others are standbys. They copy what is committed, forward their requests, and take over from a holder that is silent or serves nobody.
 
 #[cfg(test)]
 mod freezing;
 mod holding;
 mod standing_by;
 
-use std::{convert::Infallible, future::pending, path::Path, sync::Arc, time::Duration};
+use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use register::{Driver, Keepers, Machine, Name, ProcessId};
 use tokio::{
     select,
-    sync::watch,
+    sync::{mpsc, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -73,12 +73,14 @@ struct Book {
     journal: Journal,
     /// All that the journal has.
     contents: Contents,
-    /// Without peers it never changes.
     sighting: watch::Receiver<Sighting>,
     first_run: watch::Receiver<u32>,
     standing: watch::Sender<Standing>,
     offer: watch::Sender<Option<Contents>>,
     commits: transport::Latency,
+    /// When the holder last answered us, and when another last outbid us.
+    forwarded_at: watch::Receiver<Option<Instant>>,
+    outbid_at: Option<Instant>,
 }
 
 impl Desk {
@@ -102,6 +104,8 @@ impl Desk {
             standing: watch::Sender::new(Standing::Lacks(LACKS_KEEPERS.into())),
             offer: watch::Sender::new(None),
             commits: Default::default(),
+            forwarded_at: forwarded_at.subscribe(),
+            outbid_at: None,
         };
         archive.follow(&book.contents.manifest);
         let clerk = Clerk {
@@ -121,24 +125,22 @@ impl Desk {
     pub async fn run(self) -> Result<Infallible> {
         let Self { mut book, mut queue, sighting, forwarded_at } = self;
         let (keepers, peers) = (book.keepers.clone(), book.peers.clone());
-        let watching = async {
-            if peers.addresses.is_empty() {
-                pending().await
-            } else {
-                watch_keepers(&keepers, &sighting).await
-            }
-        };
+        let watching = watch_keepers(&keepers, &sighting);
         let working = async {
             let (mut caller, mut is_eager, mut patience) = (keepers.caller(Name::ISSUER), true, SILENT_READS);
             loop {
+                let (judged, mut to_record) = mpsc::unbounded_channel();
                 let waited = select! {
-                    waited = book.stand_by(caller, is_eager, patience) => waited?,
-                    never = peers.forward(&mut queue, &forwarded_at) => match never {},
+                    waited = book.stand_by(caller, is_eager, patience, &mut to_record) => waited?,
+                    never = peers.forward(&mut queue, judged, &forwarded_at) => match never {},
                 };
                 let (list, ending) = book.hold(waited, &mut queue).await?;
                 // Reads may count any process.
                 caller = keepers.caller(Name::ISSUER).with_list(list);
                 book.stand_aside();
+                if !matches!(ending, Ending::KeepersChanged) {
+                    book.outbid_at = Some(Instant::now());
+                }
                 // Two that each take longer to take over than the other waits must not outbid each other for ever.
                 (is_eager, patience) = match ending {
                     Ending::Forestalled => (false, MAX_SILENT_READS.min(2 * patience)),
@@ -169,6 +171,10 @@ impl Book {
 
     /// Adds committed lines, on our own disk first.
     async fn write_lines(&mut self, committed: Contents) -> Result<()> {
+        if !self.journal.is_begun() {
+            self.contents.add(committed);
+            return self.write_snapshot().await;
+        }
         if committed.lines().len() > 0 {
             self.journal.append(committed.entries()).await?;
             self.contents.add(committed);

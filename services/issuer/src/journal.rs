@@ -46,6 +46,11 @@ impl Journal {
         self.writing_since.subscribe()
     }
 
+    /// Whether this process has [replaced](Self::replace) the file, and so may append to it.
+    pub fn is_begun(&self) -> bool {
+        self.disk.is_some()
+    }
+
     /// Now and then reads the file through, so that damage is found while memory still has the lines.
     pub async fn finds_damage(&mut self) -> bool {
         if self.scrubbed_at.elapsed() < SCRUB_EVERY {

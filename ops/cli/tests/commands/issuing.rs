@@ -7,6 +7,7 @@ mod handsets;
 mod requests;
 mod rivals;
 mod rotation;
+mod sick_holders;
 mod standby;
 
 use std::{

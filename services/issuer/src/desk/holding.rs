@@ -76,8 +76,11 @@ impl Book {
             }
             snapshot.forget_before(*self.first_run.borrow());
             self.archive.shorten(&mut snapshot);
-            snapshot.processes = sighting.processes();
+            // A lone issuer notes the processes only for itself, in case it is given a standby. That one must not count on them, since
+            // we count any, and do not ask it for its lines.
+            snapshot.processes = if self.has_peers() { sighting.processes() } else { Vec::new() };
             list = snapshot.entries().into_iter().collect();
+            snapshot.processes = sighting.processes();
             leader.machine.begin_with(list.clone());
             match self.wait_for(&mut leader, Leader::outcome).await {
                 Ok(_) => self.contents = snapshot,
