@@ -16,7 +16,7 @@ pub struct Args {
 pub async fn run(Args { folder, .. }: Args) -> Result<()> {
     let deployment = folder.open()?;
     // The ledger may know of a group that this copy of `admin/` lacks.
-    deployment.configuration().await?;
+    deployment.configuration_by_either_token().await?;
     for machine in deployment.give_issuers_a_register()? {
         say!(
             "{machine} has a new setting. Once every witness and keeper runs this release, run `tally machine update`"

@@ -20,7 +20,7 @@ pub use self::words::{as_table, bounds};
 use crate::{
     job,
     output::{self, date, harmless, length, one_line, period, say, table},
-    target::{Folder, Target},
+    target::Target,
 };
 
 #[derive(clap::Subcommand)]
@@ -56,7 +56,7 @@ pub enum Command {
     ///
     /// After a restore they would be `pending` for ever. Every front, aggregator and replica of the ledger must be running.
     /// It cannot be undone, so first bring back any newer disk that you have.
-    GiveUp(Folder),
+    GiveUp(Target),
 }
 
 #[derive(clap::Args)]
@@ -167,12 +167,14 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Sum(args) => sum(args).await,
         Command::Export(args) => export(args).await,
         Command::Sync(args) => sync::run(args).await,
-        Command::GiveUp(folder) => give_up(folder).await,
+        Command::GiveUp(target) => give_up(target).await,
     }
 }
 
-async fn give_up(folder: Folder) -> Result<()> {
-    let lost = deployment::Survey::of(&folder.open()?).await?.give_up_releases().await?;
+async fn give_up(target: Target) -> Result<()> {
+    let deployment = target.folder.open()?;
+    let publisher = target.token(&deployment, Role::Publisher)?;
+    let lost = deployment::Survey::of(&deployment).await?.give_up_releases(&publisher).await?;
     for entry in &lost {
         say!("{}  {}", entry.job.short(), period(entry.slots));
     }

@@ -42,13 +42,15 @@ impl Target {
     /// A client that may do what `role` may.
     pub fn client(&self, role: Role) -> Result<Client> {
         let deployment = self.folder.open()?;
-        let token = match self.given_token()? {
-            Some(token) => token,
-            None => deployment.token(role).with_context(|| {
-                format!("this needs the {}'s token; set TALLY_TOKEN to it, or pass --token", role.name())
-            })?,
-        };
+        let token = self.token(&deployment, role)?;
         Ok(Client::new(deployment.fronts()?, deployment.tls()?, token))
+    }
+
+    /// The one that was given, or else that of `role` in the folder's `admin/`.
+    pub fn token(&self, deployment: &Deployment, role: Role) -> Result<BearerToken> {
+        let lack =
+            || format!("this needs the {}'s token; set TALLY_TOKEN to it, or pass --token", role.name());
+        self.given_token()?.map_or_else(|| deployment.token(role).with_context(lack), Ok)
     }
 
     /// The token from `--token` or `TALLY_TOKEN`, if there is one.

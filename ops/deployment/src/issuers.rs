@@ -11,7 +11,7 @@ use transport::MOVES_FILE;
 use witness_client::{IssuerCertificate, Seat};
 
 use crate::{
-    Deployment, Machine, Node, Port, Role, Service,
+    Deployment, Machine, Node, Port, Role, Service, Topology,
     authority::Authority,
     extend::Editing,
     files::{SECRET, edit, write, write_toml},
@@ -37,6 +37,23 @@ impl Deployment {
             }
         }
         Ok(changed)
+    }
+
+    /// The issuers that the operator has taken out of every other's `other_issuers`, and that nothing therefore waits for.
+    pub(crate) fn dropped_issuers(&self, topology: &Topology) -> Result<Vec<Node>> {
+        let (moves, mut listed, mut issuers) = (Moves::read(self)?, Vec::new(), topology.nodes());
+        issuers.retain(|node| node.role == Role::Issuer);
+        for node in &issuers {
+            let config: issuer::Config = read_toml(&self.machine(&node.machine).config(Role::Issuer))?;
+            listed.extend(config.other_issuers.into_iter().map(|address| moves.follow(address)));
+        }
+        let is_listed = |node: &Node| listed.contains(&moves.follow(node.address(Service::Status)));
+        // If none is, as behind proxies, the lists say nothing.
+        Ok(if issuers.iter().any(is_listed) {
+            issuers.into_iter().filter(|it| !is_listed(it)).collect()
+        } else {
+            Vec::new()
+        })
     }
 }
 
@@ -75,10 +92,13 @@ pub fn add_issuer(deployment: &Deployment, name: &str, place: &str) -> Result<()
     write(&folder.path().join(MOVES_FILE), SECRET, moves.text())?;
     folder.set_tokens_serial(deployment.machine(&first.machine).tokens_serial()?)?;
     let key = fs::read_to_string(deployment.path().join(CA_KEY)).context(CA_KEY)?;
+    let own = Authority::with_key(&deployment.trust()?.deployment, &key)?.issue(&node, &folder)?;
+    // The operator's come first, as for the public name. Ours have the same names in every issuer's folder.
+    let added = settings.certificates.iter().filter(|it| own.iter().all(|own| own.chain != it.chain));
     let config = issuer::Config {
         listen: machine.listens_at(&node, Service::Main),
         listen_status: machine.listens_at(&node, Service::Status),
-        certificates: Authority::with_key(&deployment.trust()?.deployment, &key)?.issue(&node, &folder)?,
+        certificates: added.chain(&own).cloned().collect(),
         ..settings
     };
     write_toml(&folder.config(Role::Issuer), &config)?;
@@ -86,9 +106,10 @@ pub fn add_issuer(deployment: &Deployment, name: &str, place: &str) -> Result<()
     for issuer in &issuers {
         let other_issuers =
             issuers.iter().filter(|it| *it != issuer).map(|it| it.address(Service::Status)).collect();
-        edit(&deployment.machine(&issuer.machine).config(Role::Issuer), |old| {
-            Ok(issuer::Config { other_issuers, ..old })
-        })?;
+        // By one, so that a copy from before a rotation stays below that.
+        let folder = deployment.machine(&issuer.machine);
+        folder.set_tokens_serial(folder.tokens_serial()?.saturating_add(1))?;
+        edit(&folder.config(Role::Issuer), |old| Ok(issuer::Config { other_issuers, ..old }))?;
     }
     deployment.list_issuer(&node)?;
     // Commit point. All the above is done again if it is not reached.

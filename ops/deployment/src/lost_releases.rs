@@ -7,6 +7,7 @@ use front::api::{self};
 use ledger_client::{Ledger, given_up};
 use protocol::{GroupId, ReleaseEntry};
 use results::ReleaseStanding;
+use transport::BearerToken;
 
 use crate::{
     Operator, Role, Service, Survey,
@@ -15,7 +16,8 @@ use crate::{
 
 impl Survey {
     /// Logs them as lost, and returns them. It logs nothing unless every server that could have a copy has answered.
-    pub async fn give_up_releases(&mut self) -> Result<Vec<ReleaseEntry>> {
+    /// Only a `publisher` may ask the fronts about every job.
+    pub async fn give_up_releases(&mut self, publisher: &BearerToken) -> Result<Vec<ReleaseEntry>> {
         let mut holders = self.deployment.topology()?.nodes();
         holders.retain(|node| matches!(node.role, Role::Front | Role::Ledger | Role::Aggregator));
         holders.retain(|node| !self.is_removed_node(node));
@@ -34,7 +36,7 @@ impl Survey {
         for entry in
             charged.filter(|it| unstored.contains(&it.numbers) && !given_up::is_logged(&self.catalog, it))
         {
-            if self.its_group_lacks(entry).await? && self.every_front_lacks(entry).await? {
+            if self.its_group_lacks(entry).await? && self.every_front_lacks(entry, publisher).await? {
                 lost.push(*entry);
             }
         }
@@ -75,9 +77,10 @@ impl Survey {
         }
     }
 
-    async fn every_front_lacks(&self, entry: &ReleaseEntry) -> Result<bool> {
-        let (tls, token) = (self.deployment.tls()?, self.deployment.token(api::Role::Engineer)?);
-        for front in self.deployment.fronts()? {
+    /// By the topology, since a name in `public/` may stand for any one of them.
+    async fn every_front_lacks(&self, entry: &ReleaseEntry, token: &BearerToken) -> Result<bool> {
+        let (tls, nodes) = (self.deployment.tls()?, self.deployment.topology()?.nodes());
+        for front in nodes.iter().filter(|it| it.role == Role::Front).map(|it| it.address(Service::Main)) {
             let client = api::Client::new(vec![front.clone()], tls.clone(), token.clone());
             match client.raw_release(entry.job, entry.slots).await {
                 Err(why) if why.code() == Some(ReleaseStanding::Pending.code()) => {}

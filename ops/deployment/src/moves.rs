@@ -116,6 +116,11 @@ impl Moves {
         self.0.iter().map(|(old, new)| format!("{old} {new}\n")).collect()
     }
 
+    /// Where a call to `address` goes.
+    pub fn follow(&self, address: String) -> String {
+        self.0.get(&address).cloned().unwrap_or(address)
+    }
+
     /// Whether a call to one of `node`'s ports would be sent elsewhere.
     pub fn diverts(&self, node: &Node) -> bool {
         node.role.services().iter().any(|service| self.0.contains_key(&node.address(*service)))

@@ -10,6 +10,7 @@ use std::{collections::BTreeSet, path::PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use configuration::Configuration;
 use futures_util::future::select_ok;
+use ledger_client::Ledger;
 use platform::{read_if_present, real_ms, replace_file};
 use protocol::Hash;
 use serde::{Deserialize, Serialize};
@@ -64,13 +65,11 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
     let editing = Editing::when_free(deployment).await?;
     let new: Result<RoleToken> =
         deployment.read_token(NEXT_OPERATOR).context("no new tokens are waiting: run `tally role-tokens add` first, or `retire` if you have switched already");
-    // After a restore, the present token may be one that the log has revoked.
-    let tokens = [deployment.operator_token()?].into_iter().chain(new.as_ref().ok().cloned());
-    let ledgers = tokens.map(|token| deployment.ledger_with(&token)).collect::<Result<Vec<_>>>()?;
-    let config = match persist(|| select_ok(ledgers.iter().map(|it| Box::pin(it.configuration())))).await {
-        Ok((confirmed, _)) => confirmed,
+    let config = match deployment.configuration_by_either_token().await {
+        Ok(confirmed) => confirmed,
         // Stolen tokens must not stay good for as long as the witnesses are down.
         Err(why) => {
+            let ledgers = deployment.ledger_by_each_token()?;
             select_ok(ledgers.iter().map(|it| Box::pin(it.held_configuration()))).await.or(Err(why))?.0
         }
     };
@@ -85,6 +84,9 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
     let operator = Operator::with_token(deployment, new.clone());
     let (mut nodes, ledger) = (editing.topology.nodes(), deployment.ledgers_file()?);
     nodes.retain(deployment.runs_tally()?);
+    // Nor must they stay good for a machine that will never serve again.
+    let dropped = deployment.dropped_issuers(&editing.topology)?;
+    nodes.retain(|node| !dropped.contains(node) && !is_lost(&config, node));
     for (node, status) in nodes.iter().zip(operator.patient_statuses(&nodes).await) {
         let Err(error) = status else { continue };
         let fault = match error.downcast_ref() {
@@ -149,8 +151,21 @@ pub async fn retire_role_tokens(deployment: &Deployment) -> Result<()> {
     deployment.refuse_plain_text(&editing.topology)
 }
 
+impl Deployment {
+    /// The current configuration. After a restore, the present token may be revoked, and only the one that was added be of use.
+    pub async fn configuration_by_either_token(&self) -> Result<Configuration> {
+        let ledgers = self.ledger_by_each_token()?;
+        Ok(persist(|| select_ok(ledgers.iter().map(|it| Box::pin(it.configuration())))).await?.0)
+    }
+
+    fn ledger_by_each_token(&self) -> Result<Vec<Ledger>> {
+        let tokens = [self.operator_token()?].into_iter().chain(self.read_token(NEXT_OPERATOR).ok());
+        tokens.map(|token| self.ledger_with(&token)).collect()
+    }
+}
+
 impl MachineFolder {
-    /// A number that rises with each change of this folder's tokens, so that the older of two copies can be told.
+    /// A number that rises with each change of this folder's tokens or other issuers, so that the older of two copies can be told.
     pub(crate) fn tokens_serial(&self) -> Result<u64> {
         let path = self.tokens_serial_path();
         let parse = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).trim().parse();
@@ -166,6 +181,13 @@ impl MachineFolder {
     fn tokens_serial_path(&self) -> PathBuf {
         self.path().join("tokens-serial.txt")
     }
+}
+
+fn is_lost(Configuration { document, .. }: &Configuration, node: &Node) -> bool {
+    let mut all = document.triples.values().flat_map(|triple| &triple.nodes);
+    node.role == Role::Aggregator
+        && document.nodes().all(|(_, it)| it.machine != node.machine)
+        && all.any(|(_, it)| it.machine == node.machine)
 }
 
 fn hashes(callers: &Callers) -> Vec<Hash> {

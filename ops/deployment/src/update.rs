@@ -76,7 +76,7 @@ pub fn update_machine(
     let (serial, own_serial) = (source.tokens_serial()?, installed.tokens_serial()?);
     ensure!(
         serial >= own_serial,
-        "{} has earlier tokens than this machine, so it is an old copy; bring a fresh one from machines/",
+        "{} has earlier tokens or issuers than this machine, so it is an old copy; bring a fresh one from machines/",
         source.path().display()
     );
     if serial > own_serial {

@@ -142,3 +142,29 @@ async fn no_entry_gives_up_a_release_whose_numbers_are_there() {
     stage.go_to(4).await;
     stage.assert_whole(1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn releases_are_given_up_without_an_engineers_token_and_whatever_apps_dial() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    back_up(&stage, Role::Aggregator, "hour 1").await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+    cut_power([Role::Aggregator, Role::Ledger, Role::Front].map(|role| stage.all(role)).concat());
+    for process in [Role::Ledger, Role::Front].into_iter().flat_map(|role| stage.all(role)) {
+        std::fs::remove_dir_all(process.data_folder()).unwrap();
+    }
+    restore(&stage, Role::Aggregator, "hour 1");
+    stage.recover().await;
+
+    // An engineer may not read a job that lists its readers, and a public name stands for any one of the fronts.
+    let folder = stage.cluster.deployment().path();
+    std::fs::remove_file(folder.join("admin/engineer.token")).unwrap();
+    std::fs::write(folder.join("public/fronts.txt"), "127.0.0.1:1\n").unwrap();
+    eventually("the release to be given up", async || {
+        stage
+            .tally("release give-up")
+            .and_then(|said| if said.contains("lost: 1") { Ok(()) } else { Err(said) })
+    })
+    .await;
+}

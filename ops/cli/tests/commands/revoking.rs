@@ -333,3 +333,41 @@ fn tokens_are_rotated_after_a_split_and_the_operators_relay_stays_listed() {
     until_revoked(&stage, &old, ("ledger-1", Party::Ledger), "/v1/config");
     assert_eq!(fs::read_to_string(relays).unwrap(), partners);
 }
+
+#[test]
+fn tokens_are_rotated_without_a_node_that_is_lost_or_an_issuer_that_no_other_lists() {
+    let stage = Stage::serving("--tokens on");
+    let (deployment, lost) =
+        (stage.site.deployment(), stage.cluster.with_role(Role::Aggregator).next().unwrap());
+    let issuers_file = deployment.machine("issuer-1").config(Role::Issuer);
+    lost.kill();
+    stage.insist(&format!("machine lost {}", lost.node().machine));
+    stage.site.ok(&format!("machine add-issuer issuer-2 {}", stage.site.loopback.address()));
+    stage.insist("role-tokens add");
+    let running =
+        stage.cluster.present().filter(|it| it.node() != lost.node() && !it.node().role.is_outside());
+    running.for_each(|process| process.restart().unwrap());
+    crate::site::eventually(|| match stage.site.run("role-tokens switch") {
+        Ok(_) => panic!("the standby that is listed has never had the new tokens"),
+        Err(said) if said.contains("issuer-2 does not accept") => Ok(()),
+        Err(said) => Err(said),
+    });
+    let config =
+        issuer::Config { other_issuers: Vec::new(), ..deployment::read_toml(&issuers_file).unwrap() };
+    fs::write(issuers_file, toml::to_string(&config).unwrap()).unwrap();
+    stage.insist("role-tokens switch");
+}
+
+/// Such a copy's issuer cannot start before `migrate`, and `switch` needs every server to run.
+#[test]
+fn a_copy_of_admin_whose_token_is_revoked_migrates_with_the_one_that_it_has_added() {
+    let stage = Stage::serving("");
+    let admin = stage.site.path("tally-local/admin");
+    let old = fs::read(admin.join("operator.token")).unwrap();
+    stage.rotate("add");
+    stage.rotate("switch");
+    stage.insist("role-tokens retire");
+    fs::rename(admin.join("operator.token"), admin.join("next-operator.token")).unwrap();
+    fs::write(admin.join("operator.token"), old).unwrap();
+    stage.insist("migrate");
+}
