@@ -61,6 +61,11 @@ impl Document {
         first.or(self.build).or_else(|| last_offered().map(|key| key.build()))
     }
 
+    /// Whose endorsements a release needs. While an endorser is replaced, offers need more.
+    pub fn readers_endorsers(&self) -> &protocol::Endorsers {
+        self.fronts.as_ref().map_or(&self.endorsers, |access| &access.endorsers)
+    }
+
     /// Every node that has not been declared lost, with its number.
     pub fn nodes(&self) -> impl Iterator<Item = (u32, &Node)> {
         let all = self.triples.values().flat_map(|triple| &triple.nodes);

@@ -14,7 +14,7 @@
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
 //! | `GET /v1/unstored` | The hashes of the charged releases whose numbers the blob store lacks |
-//! | `GET /v1/endorsers` | The [`Endorsers`] whom offers need |
+//! | `GET /v1/endorsers` | The [`Endorsers`] whom releases need |
 //! | `POST /v1/refill` | From the operator: a witnessed checkpoint and its last entries, for a log that has lost them |
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
 //! | `GET /v1/chips/{id}` | A [`ChipStanding`] |
@@ -266,7 +266,7 @@ impl Ledger {
         Ok(Some(blob))
     }
 
-    /// Whose endorsements count. Phones and readers have lists of their own, which the operator keeps this one in step with.
+    /// Whose endorsements the fronts demand of a release. Other readers have lists of their own, which the operator keeps this one in step with.
     pub async fn endorsers(&self) -> Result<Endorsers, LedgerError> {
         Ok(decode(&self.confirmed(Method::GET, "/v1/endorsers", Vec::new()).await?)?)
     }

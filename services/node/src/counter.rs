@@ -20,6 +20,7 @@ mod partials;
 pub(crate) mod ranks;
 mod refill;
 mod release;
+mod release_plans;
 mod repair;
 mod report;
 mod retention;
@@ -65,6 +66,10 @@ pub(crate) use self::{
 use crate::{Log, Node, keys::Build, node::Setback};
 
 const LOOK_FOR_UNSTORED_EVERY: Duration = Duration::from_secs(3);
+/// After an agenda that took longer to make and start, planning rests for a multiple of that time.
+const QUICK_PLANNING: Duration = Duration::from_millis(2);
+const RESTS_PER_PLANNING: u32 = 9;
+const LONGEST_REST: Duration = Duration::from_secs(2);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a node's counting holds in memory. All of it can be made again from the log and the stores.
@@ -167,6 +172,7 @@ async fn keep_planning(node: &Arc<Node>) {
     let mut is_copy = node.copies.is_copy.subscribe();
     let place = |log: &Log| (log.catalog.position().size(), Slot::at(log.catalog.position().time()));
     loop {
+        let began = Instant::now();
         let (last, current) = (counter.agenda(), configuration.borrow_and_update().clone());
         let (agenda, planned_at) = {
             let (stuck, log) = (counter.turns.stuck(), log.borrow());
@@ -182,6 +188,10 @@ async fn keep_planning(node: &Arc<Node>) {
             log.segments.forget_below(agenda.all_counted_below());
             false
         });
+        // This thread gives receipts too, and a backlog's every charge calls for another agenda.
+        if began.elapsed() > QUICK_PLANNING {
+            sleep(LONGEST_REST.min(began.elapsed() * RESTS_PER_PLANNING)).await;
+        }
         tokio::select! {
             _ = async { log.wait_for(|log| place(log) != planned_at).await.is_ok() } => {}
             _ = configuration.changed() => {}

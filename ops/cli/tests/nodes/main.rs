@@ -6,6 +6,7 @@ mod copies;
 mod counting;
 mod disks;
 mod draining;
+mod endorsers;
 mod fleets;
 mod homes;
 mod inquiries;

@@ -54,7 +54,7 @@ pub(super) async fn schemas(api: Shared) -> Result<Vec<u8>, Problem> {
 }
 
 pub(super) async fn endorsers(api: Shared) -> Result<Vec<u8>, Problem> {
-    Ok(encode(&confirmed(&api).await?.document.endorsers))
+    Ok(encode(confirmed(&api).await?.document.readers_endorsers()))
 }
 
 /// A copy that does not revoke the caller's token is from a time when that token could read it.

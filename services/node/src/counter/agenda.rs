@@ -2,20 +2,19 @@
 //!
 //! So a node needs no handover from another, and remembers nothing of its work across a restart.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use configuration::Configuration;
 use protocol::{
-    Catalog, CheckedKey, Close, Closing, Day, GroupId, Hash, LoggedJob, PublicKey, ReleaseEntry,
-    ReleaseStatus, Slot, Slots, coordinator, encode,
+    Catalog, CheckedKey, Close, Closing, Day, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, encode,
 };
 use segment::Segments;
 use serde::Serialize;
 
-use super::files::{Kind, RootName};
+use super::{
+    files::{Kind, RootName},
+    release_plans::ReleasePlans,
+};
 
 /// The mark of a close that names no checkpoint, since the key has had no uploads so far.
 pub(super) const NO_CHECKPOINT: Hash = Hash([0; 32]);
@@ -82,8 +81,7 @@ pub(super) struct Agenda {
     uncounted: BTreeMap<GroupId, Slot>,
     /// Keys that end by this slot are closed and have expired.
     pub keys_settled_below: Slot,
-    /// By job: no release that covers an earlier slot needs counts. A job that has ended is left out once none at all does.
-    jobs_settled_below: BTreeMap<Hash, Slot>,
+    pub releases: ReleasePlans,
 }
 
 impl Needs {
@@ -117,7 +115,7 @@ impl Default for Agenda {
             finished_below: Slot(0),
             uncounted: BTreeMap::new(),
             keys_settled_below: Slot(0),
-            jobs_settled_below: BTreeMap::new(),
+            releases: ReleasePlans::default(),
         }
     }
 }
@@ -159,16 +157,18 @@ impl Agenda {
                 next.keep(root, Needs::OF_A_LATE_RETRY);
             }
         }
-        let mut unsettled = self.jobs_settled_below.clone();
-        unsettled.extend(catalog.jobs_logged_from(self.read).map(|logged| (logged.job.id(), Slot(0))));
-        for (id, start) in unsettled {
-            next.plan_releases(
-                catalog,
-                configuration,
-                &catalog.jobs()[&id],
-                Slots { start, end: finished_below },
+        let (releases, mut checked) =
+            (self.releases.next(catalog, configuration, finished_below), BTreeSet::new());
+        for plan in releases.by_job.values() {
+            next.unreleased.extend(&plan.unreleased);
+            plan.needed.iter().for_each(|root| next.keep(*root, Needs::OF_A_RELEASE));
+            next.tasks.extend(plan.drafts.iter().cloned());
+            let roots = plan.awaited.iter().filter(|root| checked.insert(**root));
+            next.tasks.extend(
+                roots.map(|root| Task::Check(Check { roots: vec![*root], needs: Needs::OF_A_RELEASE })),
             );
         }
+        next.releases = releases;
         next
     }
 
@@ -266,43 +266,6 @@ impl Agenda {
         }
         tasks
     }
-
-    fn plan_releases(
-        &mut self,
-        catalog: &Catalog,
-        configuration: &Configuration,
-        logged: &LoggedJob,
-        during: Slots,
-    ) {
-        let (job, mut settled_below) = (logged.job.id(), during.end);
-        let is_shard = |key: &&Arc<CheckedKey>| configuration.document.is_shard(key.group);
-        for release in logged.job.schedule_during(during) {
-            let (slots, standing) = (release.slots, catalog.standing(logged, &release));
-            if !standing.needs_counts() {
-                continue;
-            }
-            settled_below = settled_below.min(slots.start);
-            self.unreleased.insert(slots);
-            let offers = catalog.offers_during(slots).filter(|offer| offer.offer().jobs.contains(&job));
-            let keys = offers.flat_map(|it| it.keys()).filter(|key| may_be_shard(configuration, key.group));
-            for root in keys.filter_map(|key| root_for(catalog, key, slots)) {
-                self.keep(root, Needs::OF_A_RELEASE);
-            }
-            let ReleaseStatus::Ready(keys) = standing else { continue };
-            if let Some(key) = coordinator(job, slots, &keys).filter(is_shard) {
-                self.tasks.push(Task::Draft { shard: key.group, job, slots });
-            }
-            for root in keys.iter().filter(is_shard).filter_map(|key| root_for(catalog, key, slots)) {
-                let check = Task::Check(Check { roots: vec![root], needs: Needs::OF_A_RELEASE });
-                if !self.tasks.contains(&check) {
-                    self.tasks.push(check);
-                }
-            }
-        }
-        if settled_below < logged.job.slots.end {
-            self.jobs_settled_below.insert(job, settled_below);
-        }
-    }
 }
 
 /// The checkpoint from which the partial of `key` for `slots` must come: that of the frozen close among them that was logged last.
@@ -342,7 +305,7 @@ fn roots_of(catalog: &Catalog, keys: &[&CheckedKey], day: Day) -> Vec<RootName> 
 }
 
 /// A node's configuration may be older than its log. A group that it does not know yet must not lose its batches.
-fn may_be_shard(configuration: &Configuration, group: GroupId) -> bool {
+pub(super) fn may_be_shard(configuration: &Configuration, group: GroupId) -> bool {
     match configuration.document.groups.contains_key(&group) {
         true => configuration.document.is_shard(group),
         false => !configuration.drained.contains(&group),

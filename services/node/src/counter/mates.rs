@@ -48,7 +48,9 @@ struct Work {
 /// What [`WORK_PATH`] answers.
 pub(super) fn answer(node: &Node) -> impl IntoResponse + use<> {
     let read = node.counter.agenda().read;
-    ([(READ_HEADER, read.to_string())], encode(&node.counter.turns.at_work()))
+    // Any task may be waiting for the disk, with no timeout.
+    let work = if node.store.is_hung() { BTreeSet::new() } else { node.counter.turns.at_work() };
+    ([(READ_HEADER, read.to_string())], encode(&work))
 }
 
 /// How long another node may be silent, or behind the log, before its work is taken over. That is ten seconds.

@@ -17,6 +17,7 @@ use axum::{
     routing::get,
 };
 use configuration::Document;
+use endorsing::require_endorsed_for;
 use protocol::{Catalog, Day, Hash, Slot, Subject};
 use tokio::{
     task::{JoinSet, spawn_blocking},
@@ -95,7 +96,7 @@ pub(super) async fn run(node: &Arc<Node>) -> anyhow::Error {
     }
 }
 
-/// Each build that is to run, with a day for which its endorsers must have vouched for it. `finished` remembers such days.
+/// Each build that is to run, with a day on or after which its endorsers must have vouched for it. `finished` remembers such days.
 fn wanted(catalog: &Catalog, document: &Document, finished: &mut BTreeSet<Day>) -> BTreeMap<Hash, Day> {
     let today = Slot::at(catalog.position().time()).day();
     let mut wanted =
@@ -125,12 +126,18 @@ async fn start(node: &Node, document: &Document, build: Hash, day: Day) -> Resul
     let (keys, launcher) = (&node.keys, node.keys.launcher.clone());
     let (here, launcher) = spawn_blocking(move || (launcher.builds(), launcher)).await?;
     if !here.contains(&build) {
-        // Whoever may publish a build must not be able to have it run.
-        document.endorsers.require(
-            Subject::Build(build),
-            day,
-            node.log.borrow().catalog.endorsements().values(),
-        )?;
+        // Whoever may publish a build must not be able to have it run. The endorsers of offers may have changed since that day,
+        // but its uploads are to be counted for as long as readers would accept the result.
+        let require = |endorsers| {
+            let log = node.log.borrow();
+            require_endorsed_for(
+                Subject::Build(build),
+                day.slots(),
+                endorsers,
+                log.catalog.endorsements().values(),
+            )
+        };
+        require(&document.endorsers).or_else(|lack| require(document.readers_endorsers()).or(Err(lack)))?;
         let binary = fetch(node, document, build).await?;
         spawn_blocking(move || launcher.keep(&binary)).await??;
     }

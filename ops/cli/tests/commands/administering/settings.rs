@@ -25,7 +25,7 @@ async fn an_endorser_that_was_taken_out_stays_out_when_old_files_name_it() {
         outcome => Ok(outcome.is_ok()),
     };
     assert!(
-        !persist(async || ledger.endorsers().await).await.includes(&ousted.key()),
+        !persist(async || ledger.configuration().await).await.document.endorsers.includes(&ousted.key()),
         "the ledger heeds it again"
     );
     assert!(!persist(is_heeded_by_the_front).await, "the front heeds it again");
@@ -48,7 +48,10 @@ async fn a_quorum_that_was_raised_stays_until_the_operator_lowers_it() {
         let record = persist(async || fetch(&stage.site, "/api/transparency").await).await;
         let at_the_front =
             serde_json::from_slice::<serde_json::Value>(&record).unwrap()["endorsers_needed"].as_u64();
-        (persist(async || ledger.endorsers().await).await.quorum, at_the_front.unwrap())
+        (
+            persist(async || ledger.configuration().await).await.document.endorsers.quorum,
+            at_the_front.unwrap(),
+        )
     };
     set(3);
     assert_eq!(after_a_restart().await, (3, 3), "an old file lowered it");

@@ -162,3 +162,19 @@ fn work_is_spread_over_the_shards_own_triple_and_then_falls_to_one_that_is_not_d
     assert!(orders.iter().all(|nodes| nodes.iter().map(|id| id.0 / 3).eq([0, 0, 2, 2, 2])));
     assert!([0, 1].iter().all(|first| orders.iter().any(|nodes| nodes[0] == NodeId(*first))));
 }
+
+#[test]
+fn a_charge_has_only_its_own_job_planned_again_and_a_close_has_all() {
+    let mut world = World::new(&[1, 3]);
+    world.pass(6);
+    world.close(1, hours(0, 3), frozen(7));
+    let (jobs, mut last) = ([1, 3].map(|length| world.jobs[&length]), world.agenda());
+    let mut replanned = |world: &mut World| {
+        let (before, now) = (std::mem::replace(&mut last, world.agenda()), last.clone());
+        jobs.map(|job| !std::sync::Arc::ptr_eq(&before.releases.by_job[&job], &now.releases.by_job[&job]))
+    };
+    world.charge(hours(0, 1), 1);
+    assert_eq!(replanned(&mut world), [true, false]);
+    world.close(1, hours(3, 6), frozen(8));
+    assert_eq!(replanned(&mut world), [true, true]);
+}
