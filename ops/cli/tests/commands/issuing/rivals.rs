@@ -182,3 +182,23 @@ async fn an_issuer_that_wins_back_the_keepers_gives_no_second_token_to_a_request
     join_all((0..4).map(ask)).await;
     assert!(office.ask("eve", DAY, &first).await.is_ok());
 }
+
+/// A lone issuer trusts its own disk to make good what the keepers forget, and cannot know that it has had a successor.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a known issue"]
+#[should_panic(expected = "a second token")]
+async fn known_issue_is6_a_replaced_issuer_gives_no_second_token_though_all_keepers_forget_its_successor() {
+    let office = Office::open().await;
+    let (keys, old) = (office.keys().await, office.issuer());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    office.ask("ann", DAY, &first).await.unwrap();
+    old.pause();
+    let (backups, new) = (office.keepers().map(Backup::of), Spare::of(&office));
+    new.process.start().unwrap();
+    until(async || new.signs(&office, "zoe", &first).await.then_some(())).await;
+    new.process.kill();
+    backups.iter().for_each(Backup::restore);
+    office.keepers().iter().for_each(|keeper| keeper.start().unwrap());
+    old.resume();
+    assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
+}

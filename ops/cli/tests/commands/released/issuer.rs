@@ -100,6 +100,33 @@ fn lines_that_only_two_of_the_ledgers_replicas_have_are_imported() {
     with_archive("bridged.tar.xz", Some("0a02a54c"), |old| drop(assert_imported_from(old, Role::Ledger, 2)));
 }
 
+/// An earlier release's issuer signs once every replica has its line, whatever the keepers say.
+#[test]
+#[ignore = "a known issue"]
+#[should_panic(expected = "takes an old issuer's line")]
+fn known_issue_is5_no_replica_of_the_ledger_takes_more_lines_after_the_import_even_on_an_empty_disk() {
+    with_archive("259f7c71.tar.xz", Some("segments"), |old| {
+        let (cluster, runtime) =
+            (assert_imported_from(old, Role::Issuer, 1), tokio::runtime::Runtime::new().unwrap());
+        let config: ::issuer::Config =
+            read_toml(&cluster.deployment().machine("issuer-1").config(Role::Issuer)).unwrap();
+        let replica = cluster.with_role(Role::Ledger).next().unwrap();
+        replica.kill();
+        fs::remove_dir_all(replica.data_folder()).unwrap();
+        replica.start().unwrap();
+        let name = RegisterName { day: u32::MAX, writer: 1 };
+        let path = format!("/v1/registers/{name}/0?term={}", FencingToken::default().next());
+        let client = transport::Client::holding(config.token.shown_to(transport::Party::Ledger));
+        let (address, line) = (replica.node().address(Service::Main), IssuanceLog::line(&[1; _]));
+        let status = eventually(|| {
+            let call = client.call(Method::PUT, &address, &path, line.to_vec().into(), PATIENCE);
+            let status = runtime.block_on(call).map_err(|why| why.to_string())?.status;
+            if status.is_server_error() { Err(status.to_string()) } else { Ok(status) }
+        });
+        assert!(!status.is_success(), "it takes an old issuer's line");
+    });
+}
+
 #[test]
 fn lines_that_only_its_own_disk_has_are_imported_and_no_witness_takes_more_even_on_an_empty_disk() {
     with_archive("259f7c71.tar.xz", Some("segments"), |old| {
