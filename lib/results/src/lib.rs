@@ -18,6 +18,8 @@ mod lacks;
 mod measured;
 mod names;
 mod noisy;
+#[cfg(test)]
+mod odd_jobs;
 mod periods;
 mod presented;
 mod prometheus;
@@ -46,7 +48,7 @@ pub use periods::{Part, Period, PeriodSum};
 pub use presented::{Presented, PresentedSummary};
 pub use prometheus::{Charted, Samples};
 pub use query::Limit;
-pub use readers::{EVERYONE, newest_notes};
+pub use readers::{Audience, EVERYONE};
 pub use report::{label, label_rows, numbers_of};
 pub use rollouts::{DayReport, Evidence, RateReport, Reading, RolloutReport, RolloutState, StageReport};
 pub use selection::{BadQuery, ExportQuery, Selection, SumQuery, page_start, summed_by};

@@ -37,6 +37,7 @@ export async function results({ id, query, signal }) {
   id ||= encodeURIComponent((jobs.find((job) => job.releases_charged > 0 && job.owner !== OWN_JOBS) ?? jobs.find((job) => job.owner !== OWN_JOBS) ?? jobs[0]).name);
   id = encodeURIComponent(decodeURIComponent(id));
   const report = await get(`jobs/${id}`);
+  if (id === report.summary.id && report.summary.amended_at === report.job.slots.start) return replaced(report, { query, signal });
   const who = await caller();
   let [schema, fetched] = [await presentSchema(), new Map()];
   const [body, trouble, standing] = [h("div", { class: "page" }), h("div"), h("div")];
@@ -44,8 +45,9 @@ export async function results({ id, query, signal }) {
 
   const retire = h("button", { onclick: () => withdraw().catch((error) => redraw(trouble, complaint(error.message))) }, "Retire");
   async function withdraw() {
+    const { newest } = current;
     if (!confirm(`Retire “${report.job.name}”? Phones stop answering it, and its share of their budget is freed. This cannot be undone.`)) return;
-    await post(`jobs/${id}/retire`, "null");
+    await post(`jobs/${id}/retire?${new URLSearchParams(newest && { seen: newest })}`, "null");
     await showWhatIsNew();
   }
 
@@ -115,6 +117,14 @@ export async function results({ id, query, signal }) {
   // A name proves nothing: the operator can log another question under it.
   const asked = h("p", { class: "aside asked" }, `This is job ${report.summary.id}. `, terms(report.job).join(" "));
   return page(title, standing, trouble, body, asked);
+}
+
+/** A job that was amended before it began has no releases but its lead-in's. */
+async function replaced({ summary, job }, address) {
+  const leadIn = summary.lead_in && (await get("transparency")).jobs.find((it) => it.summary.leads_into === summary.id);
+  if (leadIn) return results({ ...address, id: leadIn.summary.id });
+  const link = h("a", { class: "button primary", href: `#/results/${encodeURIComponent(job.name)}` }, "See the amendment");
+  return notice("h1", job.name, "This job was amended before it began, so it has no results.", link);
 }
 
 const canBeRetired = ({ state, renews, owner }) => owner !== OWN_JOBS && state !== "retired" && (state !== "ended" || renews);
@@ -228,7 +238,7 @@ const OF_FLEET = "These rates are divided by the whole fleet, and not by the cho
 const OF_ALL_MODELS = "Both models are divided by the same phones, so one that runs on fewer looks quieter. To compare them, select a quotient in the job’s SQL.";
 
 /** Whether the job measures what its caps cut off, or they cut nothing. */
-const isPaired = (job) => parsed(job.notes).pairs?.length > 0 || hasMeans(job);
+const isPaired = (job) => parsed(job.notes).pairs?.length > 0 || hasMeans(job) || Boolean(parsed(job.question).sample?.cut);
 
 const band = (job) =>
   isPaired(job)
@@ -340,7 +350,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
     aside(
       `${covered(job, release.report)} The numbers are of the phones that answered. `,
       withheld !== 0 &&
-        `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,
+        `A cohort with under about ${number(threshold)} uploads${release.report.has_classes ? " in each class of its percentiles’ values" : ""} is withheld: its count is unknown, not zero. `,
       metric.column === 0 && "A phone counts as one upload on each day, in each cohort that it adds to. ",
       metric.measure?.hourly &&
         "This estimates a cohort’s count in an hour, for each 1,000 phones of the whole fleet. ",
