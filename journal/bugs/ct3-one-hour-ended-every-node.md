@@ -20,3 +20,5 @@
 
 **Tests.** In the simulator's rounds `fatal-slot` and `fatal-draft` every enclave ends at one checkpoint, or at one draft. Without the fix a node exited in all six seeds. `suspects::tests` has the pauses.
 `a_host_whose_enclave_freezes_…` demanded the exit. It now demands that the frozen process is gone, and that its successor alone can give receipts.
+
+**A gap (FA6).** A second independent test froze the new enclave before its first answer, and the node waited for ever. A start now has 15 s: `a_host_gives_up_on_an_enclave_that_never_answers_its_setup`.

@@ -7,6 +7,7 @@ use std::{
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicU32, Ordering},
+        mpsc::RecvTimeoutError,
     },
     thread,
     time::Duration,
@@ -24,6 +25,7 @@ use tokio::sync::{mpsc, watch};
 
 const TICK: Duration = Duration::from_secs(1);
 const MAX_SILENT_TICKS: u32 = 6;
+const MAX_STARTING_TICKS: u32 = 15;
 
 /// A running enclave. Cheap to clone.
 #[derive(Clone)]
@@ -68,9 +70,20 @@ pub enum Step<T> {
 impl Enclave {
     /// Sets up the enclave at the other end of `socket`. This blocks.
     pub fn start(socket: UnixStream, setup: &Setup) -> io::Result<(Self, Started)> {
+        let (starting, has_started) = std::sync::mpsc::channel::<()>();
+        let ours = socket.try_clone()?;
+        // As in `watch`, which can begin only afterwards.
+        thread::Builder::new().name("enclave-start".into()).spawn(move || {
+            if (0..MAX_STARTING_TICKS)
+                .all(|_| has_started.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout))
+            {
+                _ = ours.shutdown(std::net::Shutdown::Both);
+            }
+        })?;
         write_frame(&socket, 0, &encode(setup))?;
         let mut reader = BufReader::new(socket.try_clone()?);
         let started = parse(&read_frame(&mut reader).map_err(|_| ended())?.1)?;
+        drop(starting);
 
         let (lanes, (running, has_ended)) = (Arc::new(Mutex::new(Lanes::default())), watch::channel(()));
         let shared = lanes.clone();

@@ -31,6 +31,8 @@ struct Seen {
     /// By the sealed manifest of their checkpoint.
     histories: BTreeMap<Bytes, History>,
     sabotage: Option<Saboteur>,
+    /// Whether some slot has ended enclaves, and been passed.
+    has_outlived_ends: bool,
 }
 
 struct Saboteur {
@@ -117,7 +119,14 @@ impl Tap {
     }
 
     pub fn end_sabotage(&self) {
-        lock(&self.0).sabotage = None;
+        let seen = &mut *lock(&self.0);
+        let Saboteur { how, ends, is_passed, .. } = seen.sabotage.take().expect("it has begun");
+        seen.has_outlived_ends |= ends > 0 && is_passed;
+        // The load may end during a later round.
+        assert!(
+            how == Sabotage::RefuseSections || seen.has_outlived_ends,
+            "{ends} enclaves ended, and no later slot passed"
+        );
     }
 
     /// Returns what the enclave is to get, or `None` if it is to end.
