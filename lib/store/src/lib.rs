@@ -101,6 +101,11 @@ impl Store {
         self.0.is_hung.store(is_hung, Relaxed);
     }
 
+    /// As it was last [told](Self::set_hung).
+    pub fn is_hung(&self) -> bool {
+        self.0.is_hung.load(Relaxed)
+    }
+
     /// Whether it has been given uploads to keep within the last `time`. Someone may then be waiting for a receipt.
     pub fn was_written_within(&self, time: Duration) -> bool {
         lock(&self.0.written).is_some_and(|at| at.elapsed() < time)
@@ -139,12 +144,17 @@ impl Store {
 
     /// Which of a segment's batches can be read just now. It does not show that any other is absent.
     pub async fn list_readable_batches(&self, segment: SegmentId) -> Result<Listing, Error> {
-        self.with_log(&self.0.listers, segment, Log::list_readable).await
+        self.with_log(&self.0.listers, segment, |log| log.list(false)).await
     }
 
-    /// Which of a segment's batches are here. It fails while any block of the segment cannot be read.
+    /// Which of a segment's batches are here. The list is [partial](Listing::is_partial) while any block of the segment cannot be read.
     pub async fn list_batches(&self, segment: SegmentId) -> Result<Listing, Error> {
-        self.with_log(&self.0.listers, segment, Log::list).await
+        self.with_log(&self.0.listers, segment, |log| log.list(true)).await
+    }
+
+    /// Why some list is partial, in words.
+    pub fn unread_blocks(&self) -> Option<String> {
+        lock(&self.0.segments).values().find_map(|queue| queue.log().unread())
     }
 
     /// The segments that take up space here.
@@ -200,6 +210,11 @@ impl Store {
     /// The files that are here, in order.
     pub fn list_files(&self) -> Vec<FileName> {
         self.0.files.list()
+    }
+
+    /// The files whose last read failed. They are still listed, since they may be whole. A put replaces one.
+    pub fn unreadable_files(&self) -> Vec<FileName> {
+        self.0.files.unreadable()
     }
 
     /// Deletes a file. It works on a full disk.

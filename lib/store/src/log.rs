@@ -53,6 +53,8 @@ struct Index {
     outlines: Outlines,
     /// The blocks whose last read failed.
     unread: BTreeSet<Place>,
+    /// Those of `places` whose last read failed. They may be whole, so they are still listed.
+    unreadable: BTreeSet<Place>,
 }
 
 /// An index for which every block has been read.
@@ -128,8 +130,12 @@ impl Log {
     pub fn get_if_indexed(&self, name: BatchName) -> Result<Option<Bytes>, Error> {
         let Some(place) = self.loaded_index()?.places.get(&key(&name)).copied() else { return Ok(None) };
         let path = self.folder.path_of(self.stem(place.file));
-        let file = unless_missing(File::open(&path))?;
-        match file.map(|file| read_record(&file, place.offset)).transpose()?.flatten() {
+        let found = self.read_at(place);
+        match found {
+            Ok(_) => lock(&self.index).unreadable.remove(&place),
+            Err(_) => lock(&self.index).unreadable.insert(place),
+        };
+        match found? {
             Some((found, bytes)) if found == name => Ok(Some(bytes)),
             _ => {
                 // It may only have been deleted meanwhile.
@@ -168,13 +174,27 @@ impl Log {
         })
     }
 
-    pub fn list(&self) -> Result<Listing, Error> {
-        Ok(self.whole_index()?.0.listing())
+    /// It leaves out the batches whose last read failed, unless it is to `trust` them.
+    pub fn list(&self, trust: bool) -> Result<Listing, Error> {
+        let index = self.whole_index().map(|whole| whole.0).or_else(|_| self.loaded_index())?;
+        let places = index.places.iter().filter(|(_, place)| trust || !index.unreadable.contains(place));
+        let mut listing = Listing::from_iter(places.map(|(key, _)| *key));
+        (listing.is_firsthand, listing.is_partial) = (trust && index.is_firsthand, !index.unread.is_empty());
+        Ok(listing)
     }
 
-    /// There may be more, in blocks that cannot be read.
-    pub fn list_readable(&self) -> Result<Listing, Error> {
-        self.list().or_else(|_| Ok(self.loaded_index()?.listing()))
+    /// Which blocks could not be read when they were last tried, in words.
+    pub fn unread(&self) -> Option<String> {
+        self.unread_of(&lock(&self.index))
+    }
+
+    fn unread_of(&self, index: &Index) -> Option<String> {
+        let Place { file, offset } = index.unread.first()?;
+        let (path, count) = (self.folder.path_of(self.stem(*file)), index.unread.len());
+        Some(format!(
+            "it cannot read {count} blocks of a segment, the first at byte {offset} of {}",
+            path.display()
+        ))
     }
 
     /// Notes that this process has stored the first batch for the segment's opener.
@@ -194,6 +214,7 @@ impl Log {
             index.files.remove(&number);
             index.places.retain(|_, place| place.file != number);
             index.unread.retain(|place| place.file != number);
+            index.unreadable.retain(|place| place.file != number);
         }
         Ok(self.folder.sync()?)
     }
@@ -215,18 +236,19 @@ impl Log {
             }
         }
         let index = lock(&self.index);
-        let Some(Place { file, offset }) = index.unread.first().copied() else { return Ok(Whole(index)) };
-        let (path, count) = (self.folder.path_of(self.stem(file)), index.unread.len());
-        Err(Error::Failed(format!(
-            "it cannot read {count} blocks of a segment, the first at byte {offset} of {} ({failure})",
-            path.display()
-        )))
+        match self.unread_of(&index) {
+            None => Ok(Whole(index)),
+            Some(blocks) => Err(Error::Failed(format!("{blocks} ({failure})"))),
+        }
+    }
+
+    fn read_at(&self, place: Place) -> io::Result<Option<(BatchName, Bytes)>> {
+        let file = unless_missing(File::open(self.folder.path_of(self.stem(place.file))))?;
+        Ok(file.map(|file| read_record(&file, place.offset)).transpose()?.flatten())
     }
 
     fn reread(&self, place: Place) -> io::Result<()> {
-        let file = unless_missing(File::open(self.folder.path_of(self.stem(place.file))))?;
-        let found = file.map(|file| read_record(&file, place.offset)).transpose()?.flatten();
-        let found = found.filter(|(name, _)| name.segment == self.segment);
+        let found = self.read_at(place)?.filter(|(name, _)| name.segment == self.segment);
         let outline = found.as_ref().and_then(|(name, bytes)| Outline::of(*name, bytes));
         let mut index = lock(&self.index);
         // The segment may have been deleted meanwhile.
@@ -301,14 +323,6 @@ impl Log {
 
     fn stem(&self, number: u32) -> String {
         format!("{}-{number}", to_hex(&self.segment))
-    }
-}
-
-impl Index {
-    fn listing(&self) -> Listing {
-        let mut listing = Listing::from_iter(self.places.keys().copied());
-        listing.is_firsthand = self.is_firsthand;
-        listing
     }
 }
 
