@@ -58,6 +58,8 @@ pub struct Writer {
     last_opening: Duration,
     /// How long after the last opening one that is only desirable may begin.
     back_off: Duration,
+    /// Whether the last opening skipped that pause. The next may not, or a keeper that comes and goes would have the log flooded.
+    was_hasty: bool,
     next_mark: Duration,
     marks: VecDeque<Record>,
     fates: VecDeque<(BatchName, Fate)>,
@@ -103,6 +105,7 @@ impl Writer {
             has_opened: false,
             last_opening: now,
             back_off: timing.patience,
+            was_hasty: false,
             next_mark: now,
             marks: VecDeque::new(),
             fates: VecDeque::new(),
@@ -275,7 +278,12 @@ impl Writer {
                 || waited >= pause
                     && self.watch.would_name_others(lane.appender.open(), self.now, silence / 2)
         });
-        if is_due && self.opening.is_none() && !self.is_resting {
+        // Its segment can spare no keeper, and the operator may be about to stop the next.
+        let is_hasty = !is_due
+            && !self.was_hasty
+            && self.lanes.last().is_some_and(|lane| self.watch.hears_an_unnamed_seat(lane.appender.open()));
+        if (is_due || is_hasty) && self.opening.is_none() && !self.is_resting {
+            self.was_hasty = is_hasty;
             self.back_off = if waited > 2 * silence { patience } else { silence.min(2 * self.back_off) };
             (self.openings, self.last_opening) = (self.openings + 1, self.now);
             let nonce = (u128::from(self.process.0) << 64 | u128::from(self.openings)).to_be_bytes();

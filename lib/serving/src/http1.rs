@@ -21,7 +21,7 @@ use http::{Method, Request, Response};
 use tokio::time::{Sleep, sleep};
 use transport::{Claim, Turn};
 
-pub(crate) use self::feed::Fed;
+pub(crate) use self::{feed::Fed, message::expects_continue};
 use self::{
     feed::Feed,
     message::{Framing, Search},
@@ -37,6 +37,8 @@ use crate::{
 
 /// How long we go on discarding a refused request's body.
 const LINGER: Duration = Duration::from_secs(5);
+/// It leaves in one packet. A longer answer may still be on its way when the client sends more.
+const SHORT_ANSWER_BYTES: usize = 1 << 10;
 /// It holds the head of most answers.
 const HEAD_BYTES: usize = 256;
 /// After so many steps, the thread's other connections get their turn.
@@ -77,7 +79,7 @@ struct Terms {
 enum Then {
     NextRequest,
     Close,
-    /// To close on unread bytes would reset the connection, and the client might never hear why it was refused.
+    /// To close on unread bytes would reset the connection, and the client might never get the answer's end.
     Linger,
 }
 
@@ -164,7 +166,7 @@ impl Conversation {
         stream.activity().begin(Turn::Handler);
         let (site, _claim) = (server.site.clone(), request.body().claim());
         _claim.grow(request_bytes(&request));
-        let must_ask = feed.is_some() && message::expects_continue(&request);
+        let must_ask = feed.is_some() && expects_continue(&request);
         let handler = Box::pin(async move { site.answer(request).await });
         Stage::Handling(Handling { handler, terms, feed, must_ask, _claim })
     }
@@ -209,7 +211,7 @@ impl Terms {
         let then = match self.keeps_alive && !message::says_close(answer.headers()) {
             _ if !self.framing.has_ended() => Then::Linger,
             true => Then::NextRequest,
-            false if stream.text().is_empty() => Then::Close,
+            false if stream.text().is_empty() && answer.body().len() <= SHORT_ANSWER_BYTES => Then::Close,
             false => Then::Linger,
         };
         send(answer, self.is_head, then, stream)

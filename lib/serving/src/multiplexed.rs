@@ -4,12 +4,13 @@
 use std::{
     future::poll_fn,
     mem::replace,
+    pin::pin,
     sync::{
         Arc, Mutex,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
     task::{Context, Poll},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes};
@@ -19,13 +20,14 @@ use h2::{
     server::{Builder, Connection, SendResponse},
 };
 use http::{
-    Method, Request, Response,
+    Method, Request, Response, StatusCode,
     header::{CACHE_CONTROL, CONNECTION, CONTENT_LENGTH, DATE},
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::SemaphorePermit,
     task::unconstrained,
+    time::sleep,
 };
 use transport::{Activity, Turn};
 
@@ -34,6 +36,7 @@ use crate::{
     body::AwaitedBodies,
     charges::{Outgoing, Tab, outgoing, request_bytes},
     cork::Cork,
+    http1::expects_continue,
     permits::Permits,
     site::date,
 };
@@ -67,6 +70,7 @@ pub(crate) async fn converse(
         .max_header_list_size(MAX_HEADER_BYTES)
         .handshake(cork.fit(stream));
     let Ok(mut connection) = handshake.await else { return };
+    activity.multiplex();
     let bodies = AwaitedBodies::new(permits.clone());
     let tab = Mutex::new(Tab::new(activity.clone(), idle_timeout));
     let tab = || tab.lock().expect("no holder panics");
@@ -94,6 +98,12 @@ pub(crate) async fn converse(
             match (!in_hand.is_empty()).then(|| permits.take()).transpose() {
                 Ok(permit) if in_hand.len() < MAX_IN_HAND => {
                     request.body().claim().grow(request_bytes(&request));
+                    if expects_continue(&request) {
+                        let mut go_on = Response::new(());
+                        *go_on.status_mut() = StatusCode::CONTINUE;
+                        // This fails only if the client has gone.
+                        _ = reply.send_informational(go_on);
+                    }
                     in_hand.push(answer(&*site, request, reply, permit));
                 }
                 _ => reply.send_reset(Reason::REFUSED_STREAM),
@@ -101,8 +111,19 @@ pub(crate) async fn converse(
         }
         Some(in_hand.len() - before)
     };
-    let mut last_turn = Turn::Idle;
+    // The sweep would cut it off without a word, and a request that crossed that could not safely be sent again.
+    let leave_after = idle_timeout - idle_timeout / 6;
+    let (mut last_turn, mut next_look) = (Turn::Idle, pin!(sleep(leave_after)));
     poll_fn(|cx| {
+        while next_look.poll_unpin(cx).is_ready() {
+            let idle_for =
+                if last_turn == Turn::Idle { activity.waited(Instant::now()) } else { Duration::ZERO };
+            let left = leave_after.checked_sub(idle_for);
+            if left.is_none() {
+                connection.graceful_shutdown();
+            }
+            next_look.set(sleep(left.unwrap_or(idle_timeout)));
+        }
         cork.set(true);
         answered_at_once.store(0, Relaxed);
         if take_up(&mut connection, &in_hand, cx).is_none() {

@@ -48,6 +48,7 @@ pub struct Activity {
     since_ms: AtomicU64,
     left_unread: AtomicBool,
     is_blocked: AtomicBool,
+    is_multiplexed: AtomicBool,
     pub(crate) account: Arc<Account>,
     /// What has been read, and may still be in memory.
     input: Claim,
@@ -118,6 +119,7 @@ impl Activity {
             since_ms: AtomicU64::new(0),
             left_unread: AtomicBool::new(false),
             is_blocked: AtomicBool::new(false),
+            is_multiplexed: AtomicBool::new(false),
             input: account.claim(),
             account,
         }
@@ -145,6 +147,11 @@ impl Activity {
     /// Whether the last write found that the client had not taken those before it.
     pub fn is_blocked(&self) -> bool {
         self.is_blocked.load(Relaxed)
+    }
+
+    /// Notes that what is read need not begin a request, as in HTTP/2. Only its owner then ends a [`Turn::Idle`].
+    pub fn multiplex(&self) {
+        self.is_multiplexed.store(true, Relaxed);
     }
 
     pub(crate) fn is(&self, turn: Turn) -> bool {
@@ -201,7 +208,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
         self.hung_up = bytes == 0 && buffer.remaining() > 0;
         self.activity.input.grow(bytes);
         self.pass(bytes);
-        if self.activity.is(Turn::Idle) {
+        if self.activity.is(Turn::Idle) && !self.activity.is_multiplexed.load(Relaxed) {
             self.activity.begin(Turn::Head);
         } else {
             self.activity.moved(bytes);

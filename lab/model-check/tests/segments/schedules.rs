@@ -41,6 +41,27 @@ fn a_sealer_with_many_batches_to_copy_never_pauses_and_finishes() {
     }
 }
 
+/// A segment that names three keepers can spare none, so it must be replaced before the operator stops the next.
+#[test]
+fn keepers_that_restart_in_turn_are_all_named_again_before_the_next_one_stops() {
+    for seed in 0..20 {
+        let mut world = World::new(seed);
+        world.loss = 0.0;
+        world.run(SILENCE, false);
+        for (round, seat) in (0..4).cycle().take(16).enumerate() {
+            world.down.insert(Server::Keeper(seat), Time::MAX);
+            let away = world.random.random_range(3 * PATIENCE..5 * PATIENCE);
+            world.run(away, false);
+            world.down.clear();
+            world.restart_keeper(seat);
+            world.run(4 * PATIENCE, false);
+            let newest = BTreeMap::from_iter(world.ledger.iter().map(|it| (it.open().node, it.open())));
+            let lacking = newest.values().find(|open| open.keepers.contains(&None));
+            assert_eq!(lacking, None, "seed {seed}, after restart {round}");
+        }
+    }
+}
+
 #[test]
 #[ignore = "it takes minutes: run `make model-check`"]
 fn larger_numbers_of_schedules() {

@@ -54,11 +54,19 @@ impl Watch {
             self.failing_since.clear();
             self.ignoring_probes_since.retain(|store, _| open.is_some_and(|it| !it.stores.contains(store)));
         }
-        let Some(segment) = self.segment.filter(|_| now >= self.next_probes) else { return };
+        let Some(open) = open else { return };
+        if now < self.next_probes {
+            // The sooner such a keeper is heard, the sooner another can be spared.
+            let unnamed = (0..self.stamps.len()).filter(|seat| open.keepers.get(*seat) == Some(&None));
+            let probes = unnamed.filter(|seat| self.stamps[*seat].is_none()).map(Request::hello);
+            let probes =
+                Vec::from_iter(probes.filter(|it| !self.unanswered.contains(it) && !self.due.contains(it)));
+            return self.due.extend(probes);
+        }
         self.next_probes = now + timing.patience;
         // Nobody writes under this ballot, so sealers pass over it. To probe with the first batch would refill a store
         // that has forgotten the segment, and hide that.
-        let name = BatchName { segment, ballot: Ballot::FENCE, index: 0 };
+        let name = BatchName { segment: open.segment, ballot: Ballot::FENCE, index: 0 };
         let puts =
             placement.stores.iter().map(|store| Request::Put(*store, name, Bytes::new(), Purpose::Write));
         let probes = puts.chain((0..self.stamps.len()).map(Request::hello));
@@ -119,13 +127,20 @@ impl Watch {
         self.ignoring_probes_since.get(&store).is_some_and(|since| now >= *since + period)
     }
 
-    /// Whether a process or store answers that `open` does not name, or a named store has not for `period`.
+    /// Whether a keeper answers in a seat that `open` has left empty. Unlike one that has restarted, it can never count.
+    pub fn hears_an_unnamed_seat(&self, open: &Open) -> bool {
+        self.stamps.iter().zip(&open.keepers).any(|(stamp, named)| stamp.is_some() && named.is_none())
+    }
+
+    /// Whether a process or store answers that `open` does not name, or a named store has not for `period`. A keeper's restart is
+    /// no reason while another that is named is silent, since the next segment would leave that one's seat empty.
     pub fn would_name_others(&self, open: &Open, now: Duration, period: Duration) -> bool {
         let is_failing = |store| self.failing_since.get(&store).is_some_and(|since| now >= *since + period);
-        self.stamps
-            .iter()
-            .zip(&open.keepers)
-            .any(|(stamp, named)| stamp.is_some_and(|it| Some(it.process) != *named))
+        let named =
+            || self.stamps.iter().zip(&open.keepers).filter_map(|(stamp, named)| Some((stamp, (*named)?)));
+        let has_restarted = named().any(|(stamp, named)| stamp.is_some_and(|it| it.process != named));
+        has_restarted && named().all(|(stamp, _)| stamp.is_some())
+            || self.hears_an_unnamed_seat(open)
             || self.answering.iter().any(|store| !open.stores.contains(store))
             || open
                 .stores

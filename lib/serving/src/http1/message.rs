@@ -114,8 +114,8 @@ pub(super) fn says_close(headers: &HeaderMap) -> bool {
 }
 
 /// Whether the client waits to be asked for the body.
-pub(super) fn expects_continue<B>(request: &Request<B>) -> bool {
-    request.version() == Version::HTTP_11
+pub(crate) fn expects_continue<B>(request: &Request<B>) -> bool {
+    request.version() != Version::HTTP_10
         && request.headers().get(EXPECT).is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue"))
 }
 

@@ -225,3 +225,19 @@ async fn a_forged_or_overlong_record_is_answered_with_an_alert() {
         assert_eq!(why.downcast::<rustls::Error>().unwrap(), rustls::Error::AlertReceived(alert));
     }
 }
+
+#[tokio::test]
+async fn a_long_last_answer_arrives_whole_though_the_client_sends_more_meanwhile() {
+    let server = Server::start().await;
+    let mut stream = server.connect_by_http1().await;
+    stream.write_all(b"GET /made HTTP/1.1\r\nConnection: close\r\n\r\n").await.unwrap();
+    head(&mut stream).await;
+    stream.write_all(b"\r\n").await.unwrap();
+    let (mut piece, mut received) = (vec![0; 16 << 10], 0);
+    while let Ok(length @ 1..) = timeout(PATIENCE, stream.read(&mut piece)).await.unwrap() {
+        received += length;
+        // So the end is still in the server's socket when the server has written it.
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(received, 4 << 20);
+}

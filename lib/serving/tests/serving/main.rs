@@ -1,6 +1,7 @@
 //! A server on real sockets, against rustls's and hyper's own clients.
 
 mod http1;
+mod http2_frames;
 
 use std::{
     cell::Cell,

@@ -41,30 +41,31 @@ pub(super) struct Kept {
 }
 
 pub(super) async fn record(State(shared): State<Shared>) -> Result<Response, Problem> {
-    let endorsers = shared.endorsers()?;
-    let json = shared.mirror.look(|log| {
-        let mut last = shared.last_record.lock().unwrap_or_else(PoisonError::into_inner);
-        last.take_if(|kept| kept.note != log.note || kept.endorsers != endorsers);
-        let review = last.take_if(|kept| kept.made.elapsed() > KEEP).map(|kept| kept.review);
-        let work_out = || {
-            let record = shared.record(
-                log,
-                review.unwrap_or_else(|| Review::of(&log.catalog, &endorsers)),
-                &endorsers,
-            );
-            let json = serde_json::to_vec(&record).expect("the record has only plain values");
-            Kept {
-                note: log.note.clone(),
-                endorsers: endorsers.clone(),
-                made: Instant::now(),
-                json: json.into(),
-                review: record.review,
-            }
-        };
-        last.get_or_insert_with(work_out).json.clone()
-    });
-    let headers = [(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-cache")];
-    Ok((headers, json.ok_or_else(starting)?).into_response())
+    // The lock goes with the work, so strangers have one turn at computing between them.
+    let mut last = shared.last_record.clone().lock_owned().await;
+    let (mirror, endorsers) = (shared.mirror.clone(), shared.endorsers()?);
+    let kept = |log: &Log| last.as_ref().filter(|it| it.is_of(log, &endorsers) && it.made.elapsed() <= KEEP);
+    let json = match shared.mirror.look(kept).ok_or_else(starting)? {
+        Some(kept) => kept.json.clone(),
+        None => {
+            let work_out = move |log: &Log| {
+                let review = last.take().filter(|it| it.is_of(log, &endorsers)).map(|it| it.review);
+                let review = review.unwrap_or_else(|| Review::of(&log.catalog, &endorsers));
+                let record = shared.record(log, review, &endorsers);
+                let json = serde_json::to_vec(&record).expect("the record has only plain values").into();
+                let (note, made) = (log.note.clone(), Instant::now());
+                last.insert(Kept { note, endorsers, made, json, review: record.review }).json.clone()
+            };
+            super::compute(move || mirror.look(work_out).ok_or_else(starting)).await?
+        }
+    };
+    Ok(([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-cache")], json).into_response())
+}
+
+impl Kept {
+    fn is_of(&self, log: &Log, endorsers: &Endorsers) -> bool {
+        self.note == log.note && self.endorsers == *endorsers
+    }
 }
 
 /// The endorsers' logged endorsements, encoded. They are signed, so a client can check releases by them.
