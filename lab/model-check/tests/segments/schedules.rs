@@ -36,7 +36,7 @@ fn random_faults_lose_no_acknowledged_batch_and_all_recovers() {
 /// Each leaves a sealer more batches to copy than it can in a silence. `make model-check` prints such seeds, which change with the calls.
 #[test]
 fn a_sealer_with_many_batches_to_copy_never_pauses_and_finishes() {
-    for seed in [2643, 5580] {
+    for seed in [2714, 2852] {
         assert!(World::play(seed).counts.contains_key("ticks of long copying"), "seed {seed} is too easy");
     }
 }
