@@ -12,7 +12,7 @@ An independent test of `7b0cf15e` found it.
 |---|---|
 | Has a new tag | It is stored. If that fails, the tag is forgotten |
 | Is the tag's first again | It shares that one's fate, and is not stored. In a slot that is lost or finished it gets a verdict as before |
-| Is another with that tag | It is stored, 16 times at most. After that it is told to retry |
+| Is another with that tag | It is stored once, as are 15 more such. Any further ones are told to retry |
 
 A section is sealed as a whole, so if it holds copies the node has the enclave seal it again without them. One commit now answers the probes of 200 ms.
 In the same scene, 449,751 copies were told `saved`, the disks stayed at 8 MB, and the hour's release was exact.
@@ -25,7 +25,10 @@ In the same scene, 449,751 copies were told `saved`, the disks stayed at 8 MB, a
 | Tell a token's second upload to retry at once | It would be `refused` after the close, and a browser that was restored from a backup would then send again what had been counted. That must be mended first. [D26](d26-two-uploads-with-one-token.md) needs this rule |
 | Remember the whole day | 400 million tags would take about 10 GB. Two generations of 900,000 take 52 MB, and a token gets a new allowance only after so many other tokens' uploads |
 
-**Cost.** One SHA-256 block in the enclave and three look-ups at the node for each upload, and up to 52 MB. A round that holds a copy costs one more request to the enclave.
+The first form only counted a tag's other uploads, and kept no digests of them. An independent test of `d6d80472` showed that retries of one then used up the allowance (FB2).
+They now have a small table of their own, and a failed commit gives its place back.
+
+**Cost.** One SHA-256 block in the enclave and about five look-ups at the node for each upload, and up to 55 MB. A round that holds a copy costs one more request to the enclave.
 
 **What is left.**
 - A flood that has over 900,000 tokens outruns the table. Without tokens, anyone can seal new uploads.

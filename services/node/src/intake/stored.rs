@@ -5,7 +5,7 @@
 
 use std::{
     collections::HashMap,
-    hash::{BuildHasher, RandomState},
+    hash::{BuildHasher, Hash, RandomState},
     sync::{Mutex, MutexGuard},
 };
 
@@ -16,8 +16,10 @@ use tokio::sync::watch;
 
 /// A tag is remembered until at least so many others have come. Two tables of this size take 52 MB.
 const GENERATION: usize = 900_000;
-/// How often a token's other uploads are stored, beside its first. One that gets no receipt is `refused` after its slot's close, and
-/// its phone then sends the events again. A phone that was restored from a backup has sent some of those already, so it must get one.
+/// The same for tokens' other uploads. They are kept apart, so that they push no tag out.
+const GENERATION_OF_OTHERS: usize = 50_000;
+/// How many other uploads of a token are stored, beside its first. One that gets no receipt is `refused` after its slot's close,
+/// and its phone then sends the events again. One that was restored from a backup has sent some already, so it must get a receipt.
 const MAX_OTHERS: u8 = 16;
 
 #[derive(Default)]
@@ -29,14 +31,21 @@ pub(super) struct Stored {
 
 #[derive(Default)]
 struct Table {
-    recent: HashMap<Tag, First>,
-    older: HashMap<Tag, First>,
+    firsts: Generations<Tag, First, GENERATION>,
+    /// Their rounds, by their tags and prints.
+    others: Generations<(Tag, u64), u32, GENERATION_OF_OTHERS>,
     /// The rounds whose fate is open. Each channel closes when that is known.
     in_hand: HashMap<u32, watch::Sender<()>>,
     rounds: u32,
 }
 
-/// A tag's first upload. It is saved, unless its round is in hand.
+/// A map that keeps at least its last `SIZE` keys, and at most twice as many.
+struct Generations<K, V, const SIZE: usize> {
+    recent: HashMap<K, V>,
+    older: HashMap<K, V>,
+}
+
+/// A tag's first upload. Like any other in the table, it is saved unless its round is in hand.
 struct First {
     print: u64,
     round: u32,
@@ -56,14 +65,15 @@ pub(super) enum Finding {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Original {
     tag: Tag,
+    print: u64,
     round: u32,
 }
 
-/// One round's first uploads. When it is dropped, those that were not saved are forgotten.
+/// One round's new uploads. When it is dropped, those that were not saved are forgotten.
 pub(super) struct Claim<'a> {
     stored: &'a Stored,
     round: u32,
-    unsaved: Vec<(Slot, Tag)>,
+    unsaved: Vec<(Slot, Tag, u64)>,
 }
 
 impl Stored {
@@ -76,12 +86,12 @@ impl Stored {
     }
 
     /// Waits until that is known.
-    pub async fn is_saved(&self, Original { tag, round }: Original) -> bool {
+    pub async fn is_saved(&self, Original { tag, print, round }: Original) -> bool {
         let in_hand = self.table().in_hand.get(&round).map(watch::Sender::subscribe);
         if let Some(mut fate) = in_hand {
             _ = fate.changed().await;
         }
-        self.table().first(&tag).is_some_and(|first| first.round == round)
+        self.table().round_of(tag, print) == Some(round)
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
@@ -90,16 +100,34 @@ impl Stored {
 }
 
 impl Table {
-    fn first(&mut self, tag: &Tag) -> Option<&mut First> {
-        self.recent.get_mut(tag).or_else(|| self.older.get_mut(tag))
+    /// The round that has stored this very upload, or is doing so.
+    fn round_of(&mut self, tag: Tag, print: u64) -> Option<u32> {
+        let first = self.firsts.get(&tag).filter(|first| first.print == print).map(|first| first.round);
+        first.or_else(|| self.others.get(&(tag, print)).copied())
+    }
+}
+
+impl<K, V, const SIZE: usize> Default for Generations<K, V, SIZE> {
+    fn default() -> Self {
+        Self { recent: HashMap::new(), older: HashMap::new() }
+    }
+}
+
+impl<K: Eq + Hash, V, const SIZE: usize> Generations<K, V, SIZE> {
+    fn get(&mut self, key: &K) -> Option<&mut V> {
+        self.recent.get_mut(key).or_else(|| self.older.get_mut(key))
     }
 
-    fn insert(&mut self, tag: Tag, first: First) {
-        if self.recent.len() == GENERATION {
+    fn insert(&mut self, key: K, value: V) {
+        if self.recent.len() == SIZE {
             std::mem::swap(&mut self.recent, &mut self.older);
             self.recent.clear();
         }
-        self.recent.insert(tag, first);
+        self.recent.insert(key, value);
+    }
+
+    fn remove(&mut self, key: &K) -> Option<V> {
+        self.recent.remove(key).or_else(|| self.older.remove(key))
     }
 }
 
@@ -109,17 +137,18 @@ impl Claim<'_> {
         let mut table = self.stored.table();
         let sort = |(&tag, digest): (&Tag, &Digest)| {
             let print = self.stored.salt.hash_one(digest);
-            match table.first(&tag) {
-                Some(first) if first.print == print => {
-                    return Finding::Copy(Original { tag, round: first.round });
-                }
-                Some(first) if first.others == MAX_OTHERS => return Finding::OneTooMany,
-                Some(first) => first.others += 1,
-                None => {
-                    table.insert(tag, First { print, round: self.round, others: 0 });
-                    self.unsaved.push((slot, tag));
-                }
+            if let Some(round) = table.round_of(tag, print) {
+                return Finding::Copy(Original { tag, print, round });
             }
+            match table.firsts.get(&tag) {
+                Some(first) if first.others == MAX_OTHERS => return Finding::OneTooMany,
+                Some(first) => {
+                    first.others += 1;
+                    table.others.insert((tag, print), self.round);
+                }
+                None => table.firsts.insert(tag, First { print, round: self.round, others: 0 }),
+            }
+            self.unsaved.push((slot, tag, print));
             Finding::New
         };
         let mut findings = Vec::from_iter(tags.iter().zip(digests).map(sort));
@@ -129,15 +158,20 @@ impl Claim<'_> {
 
     /// Notes that the round's new uploads are committed, from `first_slot` on.
     pub fn saved_from(&mut self, first_slot: Slot) {
-        self.unsaved.retain(|(slot, _)| *slot < first_slot);
+        self.unsaved.retain(|(slot, ..)| *slot < first_slot);
     }
 }
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
         let mut table = self.stored.table();
-        for (_, tag) in &self.unsaved {
-            _ = table.recent.remove(tag).or_else(|| table.older.remove(tag));
+        for &(_, tag, print) in &self.unsaved {
+            let was_another = table.others.remove(&(tag, print)).is_some();
+            match table.firsts.get(&tag) {
+                Some(first) if first.print == print => _ = table.firsts.remove(&tag),
+                Some(first) => first.others = first.others.saturating_sub(was_another.into()),
+                None => {}
+            }
         }
         table.in_hand.remove(&self.round);
     }
@@ -189,6 +223,24 @@ mod tests {
         claim.saved_from(Slot(0));
         drop(claim);
         assert_eq!(stored.is_saved(original(&stored, 1)).now_or_never(), Some(true));
+    }
+
+    #[test]
+    fn neither_copies_nor_failed_commits_of_a_tokens_second_upload_use_up_its_allowance() {
+        let stored = Stored::default();
+        let deliver = |upload, is_committed: bool| {
+            let mut claim = stored.begin();
+            let finding = sort(&mut claim, 5, 1, upload);
+            claim.saved_from(Slot(if is_committed { 0 } else { 6 }));
+            finding
+        };
+        deliver(0, true);
+        (0..60).for_each(|attempt| assert_eq!(deliver(1, attempt == 59), Finding::New, "attempt {attempt}"));
+        for _ in 0..60 {
+            let Finding::Copy(original) = deliver(1, true) else { panic!("it was not taken for a copy") };
+            assert_eq!(stored.is_saved(original).now_or_never(), Some(true));
+        }
+        assert_eq!(deliver(2, true), Finding::New);
     }
 
     #[test]
