@@ -36,8 +36,29 @@ fn random_faults_lose_no_acknowledged_batch_and_all_recovers() {
 /// Each leaves a sealer more batches to copy than it can in a silence. `make model-check` prints such seeds, which change with the calls.
 #[test]
 fn a_sealer_with_many_batches_to_copy_never_pauses_and_finishes() {
-    for seed in [2643, 5580] {
+    for seed in [2714, 2852] {
         assert!(World::play(seed).counts.contains_key("ticks of long copying"), "seed {seed} is too easy");
+    }
+}
+
+/// A segment that names three keepers can spare none, so it must be replaced before the operator stops the next.
+#[test]
+fn keepers_that_restart_in_turn_are_all_named_again_before_the_next_one_stops() {
+    for seed in 0..20 {
+        let mut world = World::new(seed);
+        world.loss = 0.0;
+        world.run(SILENCE, false);
+        for (round, seat) in (0..4).cycle().take(16).enumerate() {
+            world.down.insert(Server::Keeper(seat), Time::MAX);
+            let away = world.random.random_range(3 * PATIENCE..5 * PATIENCE);
+            world.run(away, false);
+            world.down.clear();
+            world.restart_keeper(seat);
+            world.run(4 * PATIENCE, false);
+            let newest = BTreeMap::from_iter(world.ledger.iter().map(|it| (it.open().node, it.open())));
+            let lacking = newest.values().find(|open| open.keepers.contains(&None));
+            assert_eq!(lacking, None, "seed {seed}, after restart {round}");
+        }
     }
 }
 
