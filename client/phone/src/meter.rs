@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The most accounts of jobs that have not yet ended. It bounds the meter's share of the state file.
-const MAX_ACCOUNTS: usize = 512;
+pub const MAX_ACCOUNTS: usize = 512;
 
 /// What one installation has spent.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ use crate::{
     evidence,
     head::Head,
     known::{Known, Sources},
+    outline::Outline,
     pace::{CHANGES_TIME, STATE_TIME, WIPE_TIME},
     recovery::Recovery,
     rows::Cursor,
@@ -212,7 +213,7 @@ impl<S: Storage> Phone<S> {
 
     /// Whether some job has yet to count a row that was recorded by a later schema than this one.
     pub fn has_rows_beyond(&self, schema: &Schema) -> bool {
-        i64::from(self.state.rows.greatest_schema()) > schema.size()
+        self.state.rows.has_any_beyond(&Outline::of(schema))
     }
 
     /// Takes in what another phone with the same [`Config`] has written to the same storage, as another tab of a browser does. That must

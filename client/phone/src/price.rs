@@ -84,6 +84,11 @@ impl Tariff {
         self.rationed == Rationed::Everything && self.is_narrow.contains(&true)
     }
 
+    /// How many of a [meter](crate::Meter)'s accounts the job can take.
+    pub fn accounts(&self) -> usize {
+        1 + usize::from(matches!(self.rationed, Rationed::Narrow { .. }))
+    }
+
     /// What the narrow counters of `section` are charged. A release that touches m days holds at most m sections, from
     /// whichever installations, so each pays m times its price.
     pub(crate) fn narrow_charge(&self, section: &Squares) -> u128 {

@@ -19,6 +19,7 @@ use crate::{
     Action, Config, Event, HOURS_AGO, WarningId,
     coverage::{Coverage, Covered, MAX_DAYS_AGO, Moment},
     event::{Actions, Reaction},
+    outline::Outline,
 };
 
 /// How many whole hours a user has to act on a warning before jobs that read the action count it.
@@ -268,9 +269,9 @@ impl Rows {
             .fold(self.counted_schema, u32::min)
     }
 
-    /// The size of the largest schema by which any row was recorded that some job has yet to count, or may have to again.
-    pub fn greatest_schema(&self) -> u32 {
-        self.rows.iter().filter(|row| !row.is_idle()).map(|row| row.schema).max().unwrap_or(0)
+    /// Whether any row that some job has yet to count, or may have to again, was recorded by a larger schema.
+    pub fn has_any_beyond(&self, schema: &Outline) -> bool {
+        self.rows.iter().any(|row| !row.is_idle() && row.schema > schema.size)
     }
 
     /// The last day on which anything shows that the app ran.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Columns, Cutoff, agenda::Answered, tables::Tables};
 
 /// It bounds their share of the state file, at 21 bytes each. A further job is told nothing until a release ends.
-const MAX_SEQUENCES: usize = 256;
+pub const MAX_SEQUENCES: usize = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Sequences(Vec<Sequence>);

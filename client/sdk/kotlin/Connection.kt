@@ -114,7 +114,7 @@ private class Connection(
         credential?.invoke()?.trim()?.let { text ->
             // OkHttp would refuse it too, with the credential in its message, and apps log that.
             if (text.any { it !in ' '..'~' }) {
-                throw HttpsException.NoResponse("the credential has a line break, or another character that no header can hold")
+                throw HttpsException.NotSent("the credential has a line break, or another character that no header can hold")
             }
             message.header("Authorization", "Bearer $text")
         }

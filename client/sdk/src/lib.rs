@@ -92,7 +92,7 @@ pub use verification::{EndorsedBuild, OfferedJob, Verification};
 #[cfg(unix)]
 pub use {
     https::{Https, HttpsError, Request, Response},
-    limit::Cancellation,
+    limit::{Cancellation, await_stopped_requests},
     models::Model,
     queue::{RecordingError, RecordingErrorKind},
     recording::{Row, Value},

@@ -5,8 +5,9 @@
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    process,
     sync::{Arc, Condvar, Mutex, mpsc},
-    thread,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
@@ -20,6 +21,17 @@ use crate::{
 };
 
 const STOPPED: &str = "the run was cancelled, or reached its deadline";
+
+/// The threads of requests that may not have ended, each with its process. A fork copies this list, and none of the threads.
+static SENDERS: Mutex<Vec<(u32, JoinHandle<()>)>> = Mutex::new(Vec::new());
+
+/// Returns once every `Https.send` has returned that a stopped run left behind. Python's package calls it at exit, since a thread
+/// that is still in the interpreter then would abort the process.
+#[uniffi::export]
+pub fn await_stopped_requests() {
+    let own: Vec<_> = lock(&SENDERS).extract_if(.., |(owner, _)| *owner == process::id()).collect();
+    own.into_iter().for_each(|(_, sender)| drop(sender.join()));
+}
 
 /// Stops the runs of `do_daily_work` that it is given to. It cannot be undone, so make one for each run.
 #[derive(Default, uniffi::Object)]
@@ -87,7 +99,11 @@ impl Limit {
             let _turn = lock(&cancellation.is_cancelled);
             cancellation.changed.notify_all();
         });
-        sender.map_err(|why| HttpsError::NotSent { why: why.to_string() })?;
+        let sender = sender.map_err(|why| HttpsError::NotSent { why: why.to_string() })?;
+        let mut senders = lock(&SENDERS);
+        senders.retain(|(_, earlier)| !earlier.is_finished());
+        senders.push((process::id(), sender));
+        drop(senders);
         let mut response = None;
         self.wait(Duration::MAX, &mut || {
             response = answered.try_recv().ok();

@@ -8,7 +8,8 @@ import FoundationNetworking
 /// cannot hold a request open by trickling.
 private let timeoutSeconds = 30
 private let leastBytesPerSecond = 16 * 1024
-/// In place of that, while another server is left to try. URLSession has no limit for connecting alone.
+/// In place of that, until a server shows that it has taken the connection, while another is left that has not failed. URLSession has no
+/// limit for connecting alone.
 private let failoverSeconds = 8
 /// Long enough for the requests of one check-in to share a connection, and too short for a retry to find it.
 private let idleSeconds: TimeInterval = 10
@@ -58,16 +59,20 @@ private final class Connection: Https, @unchecked Sendable {
         let others = addresses.filter { $0 != reusable?.address }.shuffled()
         let order = [reusable?.address].compactMap { $0 } + others.sorted { failedAt[$0] ?? .distantPast < failedAt[$1] ?? .distantPast }
         var (mayHaveLeft, why) = (reusable != nil, "")
-        for address in order {
+        for (place, address) in order.enumerated() {
             let link = reusable ?? Link(address, authorities)
+            let hasAnother = reusable == nil && order[(place + 1)...].contains { failedAt[$0] == nil }
             reusable = nil
             do {
-                let response = try link.exchange(request, credential, seconds: address == order.last ? timeoutSeconds : failoverSeconds)
+                let response = try link.exchange(request, credential, secondsToConnect: hasAnother ? failoverSeconds : timeoutSeconds)
                 if [200, 206].contains(response.status) { kept = (link, Date()) } else { failedAt[address] = Date() }
                 return response
             } catch {
                 let neverConnected: [URLError.Code?] = [.badURL, .cannotConnectToHost, .cannotFindHost, .dnsLookupFailed]
-                mayHaveLeft = mayHaveLeft || !neverConnected.contains((error as? URLError)?.code)
+                // The network can also go in the middle of a request.
+                let offline: [URLError.Code?] = [.notConnectedToInternet, .internationalRoamingOff, .dataNotAllowed]
+                let code = (error as? URLError)?.code
+                mayHaveLeft = mayHaveLeft || link.hasConnected || !(neverConnected + offline).contains(code)
                 (failedAt[address], why) = (Date(), error.localizedDescription)
             }
         }
@@ -80,6 +85,8 @@ private final class Link {
     let address: String
     private let reader: Reader
     private let session: URLSession
+    private var task: URLSessionDataTask?
+    var hasConnected: Bool { task?.hasConnected ?? false }
 
     init(_ address: String, _ authorities: String) {
         let settings = URLSessionConfiguration.ephemeral
@@ -98,7 +105,7 @@ private final class Link {
         #endif
     }
 
-    func exchange(_ request: Request, _ credential: String?, seconds: Int) throws -> Response {
+    func exchange(_ request: Request, _ credential: String?, secondsToConnect: Int) throws -> Response {
         guard let url = URL(string: "https://\(address)\(request.path)") else { throw URLError(.badURL) }
         var message = URLRequest(url: url)
         // By default these two tell the app, the system's version and the user's languages.
@@ -109,8 +116,15 @@ private final class Link {
             (message.httpMethod, message.httpBody) = ("POST", body)
             message.setValue(request.contentType, forHTTPHeaderField: "Content-Type")
         }
-        return try reader.read(session.dataTask(with: message), most: request.maxResponseBytes, seconds: seconds)
+        let task = session.dataTask(with: message)
+        self.task = task
+        return try reader.read(task, most: request.maxResponseBytes, secondsToConnect: secondsToConnect)
     }
+}
+
+private extension URLSessionTask {
+    /// Whether that is certain. A GET shows nothing until it is answered.
+    var hasConnected: Bool { countOfBytesSent > 0 || response != nil }
 }
 
 private final class Reader: NSObject, URLSessionDataDelegate, @unchecked Sendable {
@@ -122,14 +136,16 @@ private final class Reader: NSObject, URLSessionDataDelegate, @unchecked Sendabl
 
     init(_ authorities: String) { self.authorities = authorities }
 
-    func read(_ task: URLSessionDataTask, most: UInt64, seconds: Int) throws -> Response {
+    func read(_ task: URLSessionDataTask, most: UInt64, secondsToConnect: Int) throws -> Response {
         changed.withLock { (body, ending) = (Data(), nil) }
         let began = Date()
         task.resume()
         return try changed.withLock {
             while ending == nil {
                 guard body.count <= most else { throw URLError(.dataLengthExceedsMaximum) }
-                guard changed.wait(until: began + TimeInterval(seconds + body.count / leastBytesPerSecond)) else { throw URLError(.timedOut) }
+                let seconds = task.hasConnected ? timeoutSeconds + body.count / leastBytesPerSecond : secondsToConnect
+                guard Date() < began + TimeInterval(seconds) else { throw URLError(.timedOut) }
+                _ = changed.wait(until: began + TimeInterval(seconds))
             }
             try ending?.get()
             return Response(status: UInt16(clamping: (task.response as? HTTPURLResponse)?.statusCode ?? 0), body: body)

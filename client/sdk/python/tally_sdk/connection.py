@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from . import interruption
+from . import exiting, interruption
 from .bindings import Deployment, Https, HttpsError, Request, Response, deployment_files
 
 # A request has this long, and a second more for each so many bytes that arrive. So a slow link gets a large file, and a
@@ -67,9 +67,10 @@ class _Connection(Https):
 
     def send(self, request: Request) -> Response:
         with interruption.deferred():
-            return self._send(request)
+            headers = self._headers(request)
+            return exiting.until_exit(lambda: self._send(request, headers))
 
-    def _send(self, request: Request) -> Response:
+    def _headers(self, request: Request) -> dict[str, str]:
         headers = {"User-Agent": "tally"}
         if request.body is not None:
             headers["Content-Type"] = request.content_type
@@ -79,8 +80,11 @@ class _Connection(Https):
             credential = self._credential().strip()
             # `http.client` would refuse it too, with the credential in its message, and apps log that.
             if not (credential.isascii() and credential.isprintable()):
-                raise HttpsError.NoResponse("the credential has a line break, or another character that no header can hold")
+                raise HttpsError.NotSent("the credential has a line break, or another character that no header can hold")
             headers["Authorization"] = f"Bearer {credential}"
+        return headers
+
+    def _send(self, request: Request, headers: dict[str, str]) -> Response:
         with self._lock:
             if time.monotonic() - self._last_used > _IDLE_SECONDS:
                 self._close()
