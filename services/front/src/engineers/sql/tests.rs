@@ -146,13 +146,9 @@ fn as_many_jobs_fit_as_a_deployment_has_parts_and_earlier_phones_answer_all_that
 fn no_job_is_admitted_for_which_a_phones_meter_has_no_account() {
     let (mut all, options) = (at(MIDNIGHT + HOUR), "epsilon = 0.2, delta = 1e-12, noise = 'typical'");
     let scans = sql(options, "COUNT(*) AS scans FROM links_scanned");
-    let last = create(&mut all, "first", &scans).unwrap().pop().unwrap();
-    let namesake = |number: usize| Job { name: format!("job-{number}"), ..Job::clone(&last) };
-    for number in 0..240 {
-        all.push(prepare(namesake(number), all.trust()).unwrap().0);
-    }
-    let refusal = (0..20).find_map(|number| create(&mut all, &format!("more-{number}"), &scans).err());
+    let refusal = (0..260).find_map(|number| create(&mut all, &format!("job-{number}"), &scans).err());
     assert!(refusal.as_ref().is_some_and(|it| it.detail.contains("512 privacy accounts")), "{refusal:?}");
+    assert!(all.jobs.len() > 240, "only {} were admitted", all.jobs.len());
 }
 
 /// Two jobs that renew take 45% each.
