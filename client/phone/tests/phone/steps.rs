@@ -1,6 +1,6 @@
 //! A phone takes each of a job's steps once in a release, whatever becomes of its uploads.
 
-use phone::{Action, Columns, Config, Event, File, Limits, MemoryStorage, Phone, Schema, Storage};
+use phone::{Action, Columns, Config, Event, Limits, MemoryStorage, Phone, Schema};
 use protocol::{Job, Slot, Verdict};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -175,6 +175,17 @@ fn equal_events_that_share_a_row_each_take_a_step() {
 }
 
 #[test]
+fn a_full_table_keeps_the_order_of_its_events_if_neighbours_can_share_a_row() {
+    let mut app = App::new(&["COUNTIF(step = 2) FROM STEPS(warnings, settings(turned = 'off'))"]);
+    app.turn("off");
+    app.warn("none");
+    app.turn("off");
+    let plain = Event::new("settings", Columns::default().name("turned", "on")).at(app.world.time);
+    app.phone.record_events(vec![plain; 1200]).unwrap();
+    assert_eq!(app.tomorrow(), [1]);
+}
+
+#[test]
 fn a_phone_counts_once_among_those_that_checked_in_and_in_its_cohort_of_that_moment() {
     let mut app = App::new(&["tier, COUNT(DISTINCT phone) FROM check_ins GROUP BY tier"]);
     assert_eq!(app.world.collect(&mut app.phone), [[(1, vec![1])]]);
@@ -182,6 +193,30 @@ fn a_phone_counts_once_among_those_that_checked_in_and_in_its_cohort_of_that_mom
     assert_eq!(app.tomorrow(), NOTHING);
     app.world.pass(24 * 6);
     assert_eq!(app.world.collect(&mut app.phone), [[(2, vec![1])]]);
+}
+
+#[test]
+fn a_phone_is_in_the_cohort_that_it_had_when_it_took_its_first_step() {
+    let funnel = format!("tier, {TURNED_OFF} GROUP BY tier");
+    let mut app =
+        App::new(&["tier, COUNT(DISTINCT phone) FROM warnings WHERE tier = 1 GROUP BY tier", &funnel]);
+    let tomorrow = |app: &mut App| {
+        app.world.pass(24);
+        app.restart();
+        app.world.check_in(&mut app.phone).unwrap();
+        app.world.read(app.world.posts().last().unwrap())
+    };
+    app.warn("trusted");
+    app.phone.describe(Columns::default().integer("tier", 2)).unwrap();
+    assert_eq!(tomorrow(&mut app), [[(1, vec![1])], [(1, vec![1, 0])]]);
+    app.turn("off");
+    assert_eq!(tomorrow(&mut app), [vec![], vec![(1, vec![0, 1])]]);
+
+    app.world.pass(24 * 6);
+    app.warn("trusted");
+    app.phone.describe(Columns::default().integer("tier", 3)).unwrap();
+    app.turn("off");
+    assert_eq!(tomorrow(&mut app), [vec![], vec![(2, vec![1, 1])]], "each release starts afresh");
 }
 
 #[test]
@@ -218,17 +253,25 @@ fn an_app_that_lacks_the_table_or_a_value_of_any_step_skips_the_job() {
 fn a_state_of_format_4_opens_with_its_rows() {
     let mut app = App::new(&[ACTIVES]);
     app.scan();
-    let mut storage = app.phone.clone().into_storage();
-    let file = storage.read(File::State).unwrap().unwrap();
-    let (padded, pending): (Vec<u8>, Option<()>) = protocol::decode(&file[5..file.len() - 32]).unwrap();
-    // That format ended before the last field, which is empty here.
-    let (&0, body) = padded[4..].split_last().unwrap() else { panic!("a step has been taken") };
-    let padded = [&(body.len() as u32).to_le_bytes(), body].concat();
-    storage
-        .write(File::State, crate::formats::framed(File::State, 4, &protocol::encode(&(padded, pending))))
-        .unwrap();
+    // That format ended before the last two fields, which are empty here.
+    let storage =
+        crate::formats::as_format(4, &app.phone, |body| body.strip_suffix(&[0, 0]).unwrap().to_vec());
     app.phone = Phone::open(app.world.config(), storage).unwrap();
     assert_eq!(app.tomorrow(), [1]);
+}
+
+#[test]
+fn a_funnel_that_format_5_began_goes_on_in_the_cohort_of_its_next_step() {
+    let mut app = App::new(&[&format!("tier, {TURNED_OFF} GROUP BY tier")]);
+    app.warn("trusted");
+    assert_eq!(app.tomorrow(), [1, 0]);
+    // That format ended before the list of the one job's first columns.
+    let origins = 1 + 8 + protocol::encode(&Columns::default().integer("tier", 1)).len();
+    let storage = crate::formats::as_format(5, &app.phone, |body| body[..body.len() - origins].to_vec());
+    app.phone = Phone::open(app.world.config(), storage).unwrap();
+    app.turn("off");
+    app.world.pass(24);
+    assert_eq!(app.world.collect(&mut app.phone), [[(1, vec![0, 1])]]);
 }
 
 /// The truth here goes by the days of the events and the uploads that counted, and shares no code with the phone.
