@@ -27,9 +27,9 @@ The lock was held so that no row's write could show in the time of a request.
 | **Write the state as ever, and have the task read it again** | Chosen. It is what happens in an app, whose other threads use the phone between two steps |
 
 A task goes on only if nothing but the state has been written since its last step. After any other write, such as an opt-out or another task's timetable, its phone is opened again, which is a crash that it survives already.
-Tabs of the earlier version give every write a new name, so they fall on the safe side.
+We guessed that tabs of the earlier version would fall on the safe side. [They did not](bugs/fc4-fc5-tabs-of-the-earlier-package.md), and are now shut out.
 
-Waiting for the lock and reading again take a fixed second, before each batch of requests.
+Waiting for the lock and reading again take a fixed second, before each batch of requests but the first. The table is from when the first waited too.
 
 | In Chromium, on four shared cores | Before | After |
 |---|---|---|

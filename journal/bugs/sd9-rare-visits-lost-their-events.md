@@ -8,6 +8,6 @@
 
 **The fix.** Pages run the apps' daily work, with its shared run: see [one daily work](../one-daily-work-for-apps-and-pages.md). Two like faults went with it. An account that was given in a deployment with no issuer took the day's first run. And `keepWorking` slept through an opt-in, so the first token took the second visit.
 
-**The cost.** As for an app, such a fetch leaves within 20 s of an upload. A visit that is shorter than the moment drawn does not get its token.
+**The cost.** As for an app, such a fetch leaves within 20 s of an upload. A visit that is shorter than the moment drawn does not get its token. At first, [a link ended the whole run](fc1-a-link-ended-a-shared-run.md).
 
 **The test.** `tools/browser/sdk-days.test.js`, in Chromium against a cluster: "that is seldom visited".

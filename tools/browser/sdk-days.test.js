@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { renameSync, writeFileSync } from "node:fs";
 import { describe, test } from "node:test";
 
-import { agree, call, deployment, freeze, inTime, newProfile, openTab, until, WARNING, written } from "./tabs.js";
+import { agree, call, deployment, freeze, inTime, newProfile, openTab, silence, until, WARNING, written } from "./tabs.js";
 
 const DAY_SECONDS = 86_400;
 const DAYS_AWAY = 12;
@@ -13,6 +13,23 @@ const accounts = CREDENTIALS.split(" ").map((credential, id) => ({ id: `${id}`, 
 const aheadBy = (days) => 1000 * (Number(START) + days * DAY_SECONDS) - Date.now();
 const told = async (tab, job) => (await call(tab, "history")).flatMap((it) => it.jobs.find(({ name }) => name === job).counts);
 const requests = (tab) => tab.evaluate(() => window.requests);
+
+/** The second that was drawn for the fetch of a shared run. */
+const fetchMoment = (tab) =>
+  tab.evaluate(async () => {
+    const result = (request) => new Promise((resolve) => request.addEventListener("success", () => resolve(request.result)));
+    const file = await result((await result(indexedDB.open("tally"))).transaction("files").objectStore("files").get("file/fetch-moment"));
+    return file ? new DataView(file.buffer).getUint32(0, true) : (Date.now() + window.aheadMs) / 1000;
+  });
+
+/** Prepares a tab each of whose steps begins at this Unix time, however slow the machine is. */
+const stopClock = (seconds) => `{
+  const post = Worker.prototype.postMessage;
+  Worker.prototype.postMessage = function (message) {
+    window.aheadMs = ${1000 * seconds} - Date.now();
+    post.call(this, message);
+  };
+}`;
 
 /** A browser that has its token for this run of days, and has yet to get that of the next. */
 async function newBrowser() {
@@ -34,7 +51,7 @@ async function newBrowser() {
   return { account, comeBack: (options) => openTab(profile, { aheadMs: aheadBy(DAYS_AWAY), ...options }) };
 }
 
-const [scout, rare, eager, updated, sleepy] = await Promise.all(Array.from({ length: 5 }, newBrowser));
+const [scout, rare, roving, eager, updated, sleepy] = await Promise.all(Array.from({ length: 6 }, newBrowser));
 
 const legs = [{ from_real_ms: Date.now(), protocol_s: Number(START) + DAYS_AWAY * DAY_SECONDS, speed: 10 }];
 writeFileSync(`${CLOCK}.new`, JSON.stringify({ legs }));
@@ -45,6 +62,17 @@ await until("the new day", () => call(scoutsTab, "checkIn"), (it) => it.code ===
 describe("a page", { concurrency: true }, () => {
   test("that is seldom visited checks in and gets its next token in one run", async () => {
     const work = await call(await rare.comeBack(), "doDailyWork", { account: rare.account });
+    assert.deepEqual([work.checkIn?.code, work.tokens?.code], ["saved", "stocked"], JSON.stringify(work));
+  });
+
+  test("goes on with such a run, and its fetch's moment, when the one before it was closed", async () => {
+    const first = await roving.comeBack();
+    await silence(first);
+    await first.evaluate((account) => void window.tally.doDailyWork({ account }), roving.account);
+    await until("a request", async () => (await requests(first)).length);
+    await first.close();
+    const moment = await fetchMoment(await roving.comeBack());
+    const work = await call(await roving.comeBack({ prepare: stopClock(moment - 15) }), "doDailyWork", { account: roving.account });
     assert.deepEqual([work.checkIn?.code, work.tokens?.code], ["saved", "stocked"], JSON.stringify(work));
   });
 

@@ -102,6 +102,56 @@ describe("a page", { concurrency: 3 }, () => {
     assert.deepEqual([await call(frozen, "isOptedOut"), await isStored(frozen, DOMAIN)], [true, false]);
   });
 
+  test("keeps an opt-in when an earlier opt-out's tab thaws, or a crash brings its note back", async () => {
+    const profile = await newProfile();
+    const [frozen, other] = [await agree(await openTab(profile)), await openTab(profile)];
+    const thaw = await freeze(frozen, () => {
+      window.tally.optOut();
+      // biome-ignore lint/suspicious/noDebugger: it is how the tab freezes here
+      debugger;
+    });
+    const notes = await until("the note", () => other.evaluate(() => Object.entries(localStorage)), (it) => it.length > 0);
+    assert.equal(await call(other, "isOptedOut"), true);
+    await agree(other);
+    await thaw();
+    assert.equal(await call(frozen, "isOptedOut"), false, "after the thaw");
+    await other.evaluate(([[key, value]]) => localStorage.setItem(key, value), notes);
+    assert.equal(await call(other, "isOptedOut"), false, "with the note");
+  });
+
+  test("takes over a profile of format 1 with full storage, and shuts that format's tabs out", async () => {
+    const profile = await newProfile();
+    const tools = await profile.newCDPSession(await profile.newPage());
+    const setQuota = (quotaSize) => tools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize });
+    await setQuota(8 << 20);
+    const old = await warnedTab(profile);
+    await old.evaluate(async () => {
+      const result = (request) => new Promise((resolve, reject) => Object.assign(request, { onsuccess: () => resolve(request.result), onerror: () => reject(request.error) }));
+      window.put = async (entries) => {
+        const opening = indexedDB.open("tally", 1);
+        opening.onupgradeneeded = () => opening.result.createObjectStore("files");
+        const database = await result(opening);
+        const transaction = database.transaction("files", "readwrite");
+        for (const [key, value] of entries) transaction.objectStore("files").put(value, key);
+        await new Promise((resolve) => Object.assign(transaction, { oncomplete: resolve, onabort: resolve }));
+        database.close();
+        return transaction.error?.name;
+      };
+      const database = await result(indexedDB.open("tally"));
+      const store = database.transaction("files").objectStore("files");
+      const [keys, values] = await Promise.all([result(store.getAllKeys()), result(store.getAll())]);
+      database.close();
+      await result(indexedDB.deleteDatabase("tally"));
+      window.files = keys.map((key, place) => [key, values[place]]);
+      await window.put(window.files);
+    });
+    await setQuota(1);
+    const write = () => old.evaluate(() => window.put(window.files).catch((error) => error.name));
+    await until("full storage", write, (it) => it === "QuotaExceededError");
+    const fresh = await openTab(profile);
+    assert.deepEqual([await call(fresh, "isOptedOut"), await isStored(fresh, DOMAIN), await write()], [false, true, "VersionError"]);
+  });
+
   test("keeps the last of the choices that it makes without waiting", async () => {
     const tab = await openTab(await newProfile());
     for (const choices of [["optIn", "optOut"], ["optOut", "optIn"], ["optIn", "optOut", "optIn", "optOut"], ["optOut", "optIn", "optOut", "optIn"]]) {

@@ -48,6 +48,12 @@ pub(crate) trait Device {
         has_withdrawn: &(impl Fn() -> bool + Sync),
         check_in: impl Future<Output = T>,
     ) -> (T, Vec<Response>);
+    /// When the fetch of a shared run was to leave, if that run was cut off and is to go on. Only a page's does, since every link ends it.
+    fn cut_off_fetch(&self) -> Option<u64> {
+        None
+    }
+    /// That run has now ended.
+    fn forget_cut_off_fetch(&self) {}
     /// The phone has read the offer, so the parts of its lists that were kept can go.
     fn forget_lists(&self) {}
     /// The newest one of the last offer, if the device loads models.

@@ -8,10 +8,10 @@ use crate::{
     CheckIn, Outcome, TallyError,
     device::Device,
     schedule::{DAY, LONGEST_RETRY, now},
-    shared_run::fetch_tokens_beside,
+    shared_run::{draw_delay, fetch_tokens_beside},
     standing::until_ledgers_midnight,
     tasks,
-    timetable::{Standing, Task, Tries},
+    timetable::{LONGEST_BAR, Standing, Task, Tries},
 };
 
 /// The least time that a run is taken to have. It fits in a background task on iOS.
@@ -65,6 +65,13 @@ impl Run {
         let mut standing = standing_of(device);
         // The day's first check-in goes on trying for its spare time, since the next run may come too late.
         let spare = if before.awaits_first_check_in(now()) { self.spare } else { Duration::ZERO };
+        if let Some(moment) = device.cut_off_fetch() {
+            if !standing.is_opted_out && moment.abs_diff(now()) < LONGEST_BAR {
+                self.go_on_sharing(device, moment, spare, work).await?;
+                standing = standing_of(device);
+            }
+            device.forget_cut_off_fetch();
+        }
         // Each is tried once. Both are only if the first reached no server that bars the second.
         while !device.is_stopped() {
             let untried = Standing { has_issuer: standing.has_issuer && work.tokens.is_none(), ..standing };
@@ -79,8 +86,9 @@ impl Run {
                     let last_sealed = device.phone().last_day();
                     device.change_timetable(|it| it.last_shared = now() / DAY)?;
                     begin_fetch(device, standing)?;
+                    let delay = draw_delay(self.spare, device.time_left());
                     let (checked_in, fetched) =
-                        fetch_tokens_beside(device, self.spare, tasks::check_in(device, spare)).await?;
+                        fetch_tokens_beside(device, delay, tasks::check_in(device, spare)).await?;
                     work.check_in = Some(checked_in);
                     if device.phone().last_day() == last_sealed && standing.pending_since.is_none() {
                         // No upload was beside the fetch, so the day's one shared run is still to be had.
@@ -110,6 +118,26 @@ impl Run {
         }
         let is_done = work.check_in.as_ref().is_some_and(|it| it.outcome == Outcome::Done);
         Ok(device.timetable().next_run_after(is_done, standing, || until_ledgers_midnight(&device.phone())))
+    }
+
+    /// The bars of a shared run that was cut off do not hold up its own two tasks. If its fetch's `moment` has passed, that may have left.
+    async fn go_on_sharing(
+        self,
+        device: &impl Device,
+        moment: u64,
+        spare: Duration,
+        work: &mut DailyWork,
+    ) -> io::Result<()> {
+        let is_owed = device.timetable().owes_check_in(standing_of(device), now());
+        let check_in = async { if is_owed { Some(tasks::check_in(device, spare).await) } else { None } };
+        let delay = Duration::from_secs(moment.saturating_sub(now()));
+        if delay.is_zero() || delay > self.spare || !device.has_issuer() {
+            work.check_in = check_in.await;
+            return Ok(());
+        }
+        let fetched;
+        (work.check_in, fetched) = fetch_tokens_beside(device, delay, check_in).await?;
+        end_fetch(device, work.tokens.insert(fetched))
     }
 
     async fn download(self, device: &impl Device, work: &mut DailyWork) -> io::Result<()> {

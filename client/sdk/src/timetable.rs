@@ -205,7 +205,7 @@ impl Timetable {
     }
 
     /// One that cannot upload still tries once a day, which tells the app why, and reads the ledger.
-    fn owes_check_in(&self, standing: Standing, now: u64) -> bool {
+    pub fn owes_check_in(&self, standing: Standing, now: u64) -> bool {
         let can_upload = !standing.is_opted_out && !standing.stock.is_out;
         let is_untried = self.check_in.today(now) == 0 || self.put_off_since.is_some();
         standing.is_pending() || self.done_through < now / DAY && (can_upload || is_untried)

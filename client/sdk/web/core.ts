@@ -65,7 +65,7 @@ export class Core {
   /** Only within a turn. Returns a test of whether a task could still go on from here, which takes no turn. */
   watch(): () => Promise<boolean> {
     const version = this.#version();
-    return async () => this.withdrawals.unsettled().length === 0 && isAkin(await storedVersion(this.name), version);
+    return async () => !this.withdrawals.areUnsettled() && isAkin(await storedVersion(this.name), version);
   }
 
   #version(): Version {

@@ -2,10 +2,14 @@
 
 import type { Buffers, Writes } from "./worker.js";
 
-const FORMAT = 1;
+/** Format 1 has the same files. Its tabs must stop, since they know neither of withdrawals by deletion nor of losing the lock. */
+const FORMAT = 2;
 const STORE = "files";
 /** A random name for the stored files, which each write replaces. A write of only the state keeps the part before any dot. */
 const REVISION = "revision";
+/** Each key that begins so lists the last withdrawals of a consent that have been seen to. It is no part of a version. */
+const SETTLED = "settled/";
+const MAX_SETTLED = 64;
 export const STATE = "file/state";
 
 /** Which files are stored. A deletion cannot write a revision, so their names tell of that. */
@@ -38,7 +42,7 @@ export function load(name: string): Promise<{ version: Version; files: Buffers }
   return atOnce(name, "readonly", async (store) => {
     const [version, keys, values] = await Promise.all([versionOf(store), result(store.getAllKeys()), result(store.getAll())]);
     const files: Buffers = new Map(keys.map((key, place) => [`${key}`, values[place]]));
-    files.delete(REVISION);
+    for (const key of files.keys()) if (!key.startsWith("file/")) files.delete(key);
     return { version, files };
   });
 }
@@ -54,9 +58,22 @@ export function erase(name: string, version: Version, keys: string[]): Promise<V
   return replace(name, version, new Map(keys.map((key) => [key, undefined])), undefined);
 }
 
-/** Deletes a file, whatever the version is. */
-export async function remove(name: string, key: string): Promise<void> {
-  await atOnce(name, "readwrite", (store) => result(store.delete(key)));
+/** Deletes a consent's `mark`, whatever the version is, unless the withdrawal `id` has been settled: the mark is then a later consent's. */
+export function withdraw(name: string, mark: string, id: string): Promise<void> {
+  return unlessSettled(name, mark, id, (store) => store.delete(mark));
+}
+
+/** Unlike that, this needs room. */
+export function noteSettled(name: string, mark: string, id: string): Promise<void> {
+  return unlessSettled(name, mark, id, (store, ids) => store.put([id, ...ids].slice(0, MAX_SETTLED).join(), SETTLED + mark));
+}
+
+function unlessSettled(name: string, mark: string, id: string, change: (store: IDBObjectStore, ids: string[]) => void): Promise<void> {
+  return transact(name, "readwrite", async (store) => {
+    const ids: string[] = (await result(store.get(SETTLED + mark)))?.split(",") ?? [];
+    if (!ids.includes(id)) change(store, ids);
+    store.transaction.commit();
+  });
 }
 
 function replace(name: string, version: Version, files: Writes, revision: string | undefined): Promise<Version> {
@@ -75,7 +92,7 @@ function replace(name: string, version: Version, files: Writes, revision: string
 
 async function versionOf(store: IDBObjectStore): Promise<Version> {
   const [revision, keys] = await Promise.all([result(store.get(REVISION)), result(store.getAllKeys())]);
-  return { revision, names: keys.map(String) };
+  return { revision, names: keys.map(String).filter((it) => !it.startsWith(SETTLED)) };
 }
 
 /** For `work` that makes all its requests before it waits. Once committed, a transaction ends even if its tab is frozen, and so holds up no other. */
@@ -90,7 +107,7 @@ function atOnce<T>(name: string, mode: IDBTransactionMode, work: (store: IDBObje
 /** Each has its own connection, because an eviction closes them. */
 async function transact<T>(name: string, mode: IDBTransactionMode, work: (store: IDBObjectStore) => Promise<T>): Promise<T> {
   const opening = indexedDB.open(name, FORMAT);
-  opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
+  opening.onupgradeneeded = ({ oldVersion }) => oldVersion === 0 && opening.result.createObjectStore(STORE);
   const database = await result(opening).catch((error: Error) => {
     throw error.name === "VersionError" ? new Error("a newer version of Tally wrote its storage; reload the page") : error;
   });

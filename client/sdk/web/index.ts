@@ -210,6 +210,7 @@ export class Tally<S extends Schema> {
     const before = { ...this.#withdrawn };
     return this.#inTurn(async () => {
       await this.#write();
+      await this.#withdrawals.settle(true);
       return consents.every((it) => this.#withdrawn[it] === before[it]) ? this.#core.call(call) : null;
     });
   }

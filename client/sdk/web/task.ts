@@ -58,7 +58,8 @@ export class Task<T> {
     });
     this.#lastTurn = turn.catch(() => {});
     const [step, waitedMs] = await turn;
-    const restMs = HANDOVER_MS - (waitedMs % HANDOVER_MS);
+    // Before the first request, no server has a moment to measure from.
+    const restMs = this.#lanes.size > 0 ? HANDOVER_MS - (waitedMs % HANDOVER_MS) : 0;
     for (const { lane, pauseMs, requests } of "begins" in step ? step.begins : []) {
       this.#lanes.set(lane, this.#send(requests, restMs + pauseMs));
     }

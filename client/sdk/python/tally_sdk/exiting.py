@@ -1,7 +1,7 @@
 """Letting the app exit while a request that a stopped run left behind is still under way.
 
-Python ends any thread that wants the interpreter once it is shutting down. In a thread of Rust's, that aborts the process. So such
-a thread only waits for one of Python's own, and at exit it is told to stop waiting, and is joined.
+Python ends any thread that wants the interpreter once it is shutting down. In a thread of Rust's, that aborts the
+process. So such a thread only waits for one of Python's own, and at exit it is told to stop waiting, and is joined.
 """
 
 from __future__ import annotations

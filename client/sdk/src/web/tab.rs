@@ -21,6 +21,9 @@ use crate::{
     schedule::now,
 };
 
+/// While a shared run is under way, the second before which its fetch does not leave.
+const FETCH_MOMENT: &str = "fetch-moment";
+
 /// The page makes one lane's requests in order, whatever becomes of the other's.
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -172,11 +175,23 @@ impl Device for Tab {
         _: &(impl Fn() -> bool + Sync),
         check_in: impl Future<Output = T>,
     ) -> (T, Vec<Response>) {
+        Folder.replace(FETCH_MOMENT, &(now() + delay.as_secs()).to_le_bytes()).ok();
         self.begin(Lane::Beside, delay, requests);
         let checked_in = check_in.await;
         self.notes.last_failure.set(None);
         let responses = self.end_of(Lane::Beside, requests.len()).await;
+        self.forget_cut_off_fetch();
         (checked_in, responses.unwrap_or_else(|| vec![None; requests.len()]))
+    }
+
+    fn cut_off_fetch(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(Folder.read(FETCH_MOMENT).ok()??.try_into().ok()?))
+    }
+
+    fn forget_cut_off_fetch(&self) {
+        if !self.is_stopped() {
+            Folder.remove(|name| name == FETCH_MOMENT).ok();
+        }
     }
 }
 

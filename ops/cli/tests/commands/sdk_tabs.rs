@@ -65,7 +65,7 @@ async fn tabs_do_the_daily_work_by_an_apps_rules_and_count_each_others_rows() {
         Entry::Job(query::compile(table, &sql, &schema, start.day().slots().end).unwrap())
     });
     log(&site, &jobs).await;
-    let credentials = Vec::from_iter((0..5).map(|account| credential(&site, account))).join(" ");
+    let credentials = Vec::from_iter((0..6).map(|account| credential(&site, account))).join(" ");
     let settings = [
         ("BANNERS", BANNERS),
         ("CREDENTIALS", &credentials),
