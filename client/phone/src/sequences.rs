@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Columns, Cutoff, agenda::Answered, padding::encoded_len, tables::Tables};
 
 /// It bounds their share of the state file, at 21 bytes each. A further job is told nothing until a release ends.
-const MAX_SEQUENCES: usize = 256;
+pub const MAX_SEQUENCES: usize = 256;
 /// Likewise for each [origin](Sequences::origins). A larger one is not kept, so a later step takes the columns of its own row.
 const MAX_ORIGIN_BYTES: usize = 128;
 

@@ -156,6 +156,15 @@ fn as_many_jobs_fit_as_a_deployment_has_parts_and_earlier_phones_answer_all_that
     }
 }
 
+#[test]
+fn no_job_is_admitted_for_which_a_phones_meter_has_no_account() {
+    let (mut all, options) = (at(MIDNIGHT + HOUR), "epsilon = 0.2, delta = 1e-12, noise = 'typical'");
+    let scans = sql(options, "COUNT(*) AS scans FROM links_scanned");
+    let refusal = (0..260).find_map(|number| create(&mut all, &format!("job-{number}"), &scans).err());
+    assert!(refusal.as_ref().is_some_and(|it| it.detail.contains("512 privacy accounts")), "{refusal:?}");
+    assert!(all.jobs.len() > 240, "only {} were admitted", all.jobs.len());
+}
+
 /// Two jobs that renew take 45% each.
 fn nearly_full() -> Neighbours {
     let mut all = at(MIDNIGHT + HOUR);
