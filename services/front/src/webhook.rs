@@ -3,7 +3,13 @@
 //! Alerts follow from the releases, so there is no queue to lose. The front's disk holds only which of them the receiver has
 //! accepted. If that is lost, the last week's are sent again, under the same ids.
 
-use std::{cmp::Reverse, collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, btree_map::Entry},
+    net::IpAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -114,9 +120,9 @@ impl Webhook {
         alerts.sort_by_key(|it| Reverse(it.slots));
         let mut outcome = Ok(());
         for alert in alerts {
-            if !sent.contains_key(&alert.id) {
+            if let Entry::Vacant(unsent) = sent.entry(alert.id) {
                 match self.post(&alert).await {
-                    Ok(()) => _ = sent.insert(alert.id, alert.slots.start),
+                    Ok(()) => _ = unsent.insert(alert.slots.start),
                     Err(why) => outcome = Err(why),
                 }
             }
