@@ -33,5 +33,16 @@ macro_rules! known_issues {
 }
 
 known_issues! {
+    known_issue_an90: "answers/AN90.py",
+    known_issue_as3: "answers/AS3.py",
+    known_issue_ct4: "counting/CT4.py",
     known_issue_d26: "ledger/D26.py",
+    known_issue_fa2: "counting/FA2.py",
+    known_issue_fd11: "field/FD11.py",
+    known_issue_fd13: "field/FD13.py",
+    known_issue_fd15: "field/FD15.py",
+    known_issue_fd16: "field/FD16.py",
+    known_issue_ff4: "counting/FF4.py",
+    known_issue_fg5: "answers/FG5.py",
+    known_issue_pr4: "privacy/PR4.py",
 }
