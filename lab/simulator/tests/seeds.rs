@@ -108,7 +108,11 @@ fn a_slot_that_ends_each_enclave_as_it_is_closed_holds_up_no_later_one() {
 
 #[test]
 fn a_draft_that_ends_each_enclave_holds_up_no_later_release() {
-    passes("1 3 --scenario deployment --round fatal-draft");
+    let output = simulator("run 1 3 --scenario deployment --round fatal-draft --jobs 3 --verbose");
+    assert!(
+        output.ends_with("3 passed, 0 failed\n") && output.contains("ended enclaves and were passed"),
+        "{output}"
+    );
 }
 
 #[test]

@@ -22,6 +22,7 @@ const NO_CHECKPOINT: Hash = Hash([0; 32]);
 /// How many closes named a new checkpoint, and how many of those came after that of a later slot.
 #[derive(Default)]
 pub struct Judged {
+    fatal_slots_passed: usize,
     closes: usize,
     out_of_order: usize,
 }
@@ -54,7 +55,7 @@ pub fn judge(catalog: Catalog, entries: Vec<Bytes>, writes: &[StoreWrite], tap: 
         judge.segments.push(&entry)?;
         _ = judge.catalog.push(entry);
     }
-    Ok(judge.judged)
+    Ok(Judged { fatal_slots_passed: tap.fatal_slots_passed(), ..judge.judged })
 }
 
 impl Judge<'_> {
@@ -164,6 +165,9 @@ impl fmt::Display for Judged {
         write!(f, "{} closes equal a plain count's", self.closes)?;
         if self.out_of_order > 0 {
             write!(f, ", {} of them after a later slot's", self.out_of_order)?;
+        }
+        if self.fatal_slots_passed > 0 {
+            write!(f, "; {} slots ended enclaves and were passed", self.fatal_slots_passed)?;
         }
         Ok(())
     }

@@ -19,8 +19,8 @@ use protocol::{Hash, Header, PublicKey, Slot, decode, encode};
 
 use crate::faults::Sabotage;
 
-/// A slot may end so many enclaves, in the time that later slots take to pass it.
-const MAX_ENDS_PER_SLOT: usize = 12;
+/// One task may end so many enclaves: on each of five nodes two, and one more after its long pause.
+const MAX_ENDS_PER_TASK: usize = 15;
 
 /// Clones share what they have seen.
 #[derive(Clone, Default)]
@@ -31,15 +31,15 @@ struct Seen {
     /// By the sealed manifest of their checkpoint.
     histories: BTreeMap<Bytes, History>,
     sabotage: Option<Saboteur>,
-    /// Whether some slot has ended enclaves, and been passed.
-    has_outlived_ends: bool,
+    fatal_slots_passed: usize,
 }
 
 struct Saboteur {
     how: Sabotage,
     /// The first that has come to that step.
     slot: Option<Slot>,
-    ends: usize,
+    /// By request.
+    ends: BTreeMap<Vec<u8>, usize>,
     is_passed: bool,
 }
 
@@ -110,7 +110,7 @@ impl Tap {
 
     /// From now on, every enclave fails at the next slot that any is given for that step.
     pub fn begin_sabotage(&self, how: Sabotage) {
-        lock(&self.0).sabotage = Some(Saboteur { how, slot: None, ends: 0, is_passed: false });
+        lock(&self.0).sabotage = Some(Saboteur { how, slot: None, ends: BTreeMap::new(), is_passed: false });
     }
 
     /// Whether a later slot than that has been through the step.
@@ -120,13 +120,13 @@ impl Tap {
 
     pub fn end_sabotage(&self) {
         let seen = &mut *lock(&self.0);
-        let Saboteur { how, ends, is_passed, .. } = seen.sabotage.take().expect("it has begun");
-        seen.has_outlived_ends |= ends > 0 && is_passed;
-        // The load may end during a later round.
-        assert!(
-            how == Sabotage::RefuseSections || seen.has_outlived_ends,
-            "{ends} enclaves ended, and no later slot passed"
-        );
+        let was_outlived = seen.sabotage.take().is_some_and(|it| !it.ends.is_empty() && it.is_passed);
+        seen.fatal_slots_passed += usize::from(was_outlived);
+    }
+
+    /// How many slots have ended enclaves until a later one passed them. A seed with a slow clock has no later one.
+    pub fn fatal_slots_passed(&self) -> usize {
+        lock(&self.0).fatal_slots_passed
     }
 
     /// Returns what the enclave is to get, or `None` if it is to end.
@@ -142,9 +142,15 @@ impl Tap {
             (true, Request::CountSections(state, sections)) => {
                 Some(encode(&Request::CountSections(*state, vec![(sections[0].0, "nonsense".into())])).into())
             }
-            (true, _) => {
-                saboteur.ends += 1;
-                assert!(saboteur.ends <= MAX_ENDS_PER_SLOT, "one slot ends enclaves again and again");
+            (true, request) => {
+                let work = match request {
+                    Request::PrepareRelease { job, slots, .. } => encode(&(job, slots)),
+                    Request::Checkpoint { close, .. } => encode(close),
+                    _ => unreachable!("no other is struck"),
+                };
+                let ends = saboteur.ends.entry(work).or_default();
+                *ends += 1;
+                assert!(*ends <= MAX_ENDS_PER_TASK, "one task ends enclaves again and again");
                 None
             }
         }
