@@ -66,8 +66,8 @@ pub(crate) use self::{
 use crate::{Log, Node, keys::Build, node::Setback};
 
 const LOOK_FOR_UNSTORED_EVERY: Duration = Duration::from_secs(3);
-/// After an agenda that took longer to make and start, planning rests for a multiple of that time.
-const QUICK_PLANNING: Duration = Duration::from_millis(2);
+/// After an agenda with more tasks, planning rests for a multiple of the time that it took.
+const BACKLOG_TASKS: usize = 256;
 const RESTS_PER_PLANNING: u32 = 9;
 const LONGEST_REST: Duration = Duration::from_secs(2);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -191,7 +191,7 @@ async fn keep_planning(node: &Arc<Node>) {
             false
         });
         // This thread gives receipts too, and a backlog's every charge calls for another agenda.
-        if began.elapsed() > QUICK_PLANNING {
+        if agenda.tasks.len() > BACKLOG_TASKS {
             sleep(LONGEST_REST.min(began.elapsed() * RESTS_PER_PLANNING)).await;
         }
         tokio::select! {
