@@ -114,12 +114,16 @@ fn wanted(catalog: &Catalog, document: &Document, finished: &mut BTreeSet<Day>) 
 
 /// Whether the node is not ready without a wanted `build`. Anyone who can append can log a key of a build that phones refuse.
 fn is_needed(node: &Node, document: &Document, build: Hash) -> bool {
-    let is_in_use = || {
-        let catalog = &node.log.borrow().catalog;
-        catalog.keys().any(|key| key.build() == build && may_be_in_use(catalog, &document.endorsers, key))
-    };
     Some(build) != document.next_build
-        && (Some(build) == document.build || node.keys.build(build).is_some() || is_in_use())
+        && (Some(build) == document.build
+            || node.keys.build(build).is_some()
+            || is_in_use(node, document, build))
+}
+
+/// Whether phones may have sent uploads to a key of `build`.
+fn is_in_use(node: &Node, document: &Document, build: Hash) -> bool {
+    let catalog = &node.log.borrow().catalog;
+    catalog.keys().any(|key| key.build() == build && may_be_in_use(catalog, &document.endorsers, key))
 }
 
 async fn start(node: &Node, document: &Document, build: Hash, day: Day) -> Result<Arc<Build>> {
@@ -137,7 +141,9 @@ async fn start(node: &Node, document: &Document, build: Hash, day: Day) -> Resul
                 log.catalog.endorsements().values(),
             )
         };
-        require(&document.endorsers).or_else(|lack| require(document.readers_endorsers()).or(Err(lack)))?;
+        if !(is_in_use(node, document, build) && require(document.readers_endorsers()).is_ok()) {
+            require(&document.endorsers)?;
+        }
         let binary = fetch(node, document, build).await?;
         spawn_blocking(move || launcher.keep(&binary)).await??;
     }
