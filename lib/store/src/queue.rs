@@ -67,10 +67,10 @@ impl Queue {
 
     fn store(&self, puts: Vec<Put>) {
         let mut free = self.log.load().and_then(|()| Ok(self.log.free_bytes()?));
-        let mut new = BTreeMap::new();
+        let (mut new, mut held) = (BTreeMap::new(), BTreeMap::new());
         let mut admit = |put: &Put| {
             let free = free.as_mut().map_err(|error| error.clone())?;
-            self.admit(put, &mut new, free)
+            self.admit(put, &mut new, &mut held, free)
         };
         let admitted: Vec<_> = puts.iter().map(&mut admit).collect();
         let written = if new.is_empty() { Ok(()) } else { self.log.append(&Vec::from_iter(new)) };
@@ -80,15 +80,23 @@ impl Queue {
         }
     }
 
-    /// Says whether `put` depends on the writing of `new`, to which it is added if need be.
-    fn admit(&self, put: &Put, new: &mut BTreeMap<BatchName, Bytes>, free: &mut u64) -> Result<bool, Error> {
+    /// Says whether `put` depends on the writing of `new`, to which it is added if need be. Each name is read into `held`
+    /// only once, or the repeats that gather behind a slow read would each add another.
+    fn admit(
+        &self,
+        put: &Put,
+        new: &mut BTreeMap<BatchName, Bytes>,
+        held: &mut BTreeMap<BatchName, Option<Bytes>>,
+        free: &mut u64,
+    ) -> Result<bool, Error> {
         let left = free.saturating_sub(size_on_disk(put.bytes.len()) as u64);
         // Even if it is here already: a writer must not go on by way of the copies that repair makes in the reserve.
         if put.purpose != Purpose::Copy && left < self.reserve_bytes {
             return Err(Error::Full);
         }
         // A copy that cannot be read is written again.
-        let durable = self.log.get_if_indexed(put.name).ok().flatten();
+        let durable =
+            held.entry(put.name).or_insert_with(|| self.log.get_if_indexed(put.name).ok().flatten());
         if let Some(earlier) = durable.as_ref().or(new.get(&put.name)) {
             return if *earlier == put.bytes { Ok(durable.is_none()) } else { Err(Error::Conflict) };
         }
