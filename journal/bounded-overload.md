@@ -12,8 +12,8 @@ Each was one loop. A delay caused copies, the copies caused delay, and the queue
 |---|---|
 | Relay and front | Each byte that is sent earns a tenth of a byte for hedges, repeats and spare copies. Earnings fade over 10 s, so a second's traffic is saved up. 640 KiB are always there, so a light load may all be copied |
 | Relay | A link begins 256 KiB of bodies at a time, and the kernel keeps as much unsent. The rest wait 3 s, or 500 ms once the queue has stood that long. All bundles share 64 MiB |
-| Front | A queue that stands holds what was answered in the last second, or 4,096 uploads. The pause after a round of refusals doubles |
-| Node | It opens no round that has waited 2 s for a core, and none while a batch has waited 5 s for its commit. It [stores an upload once](bugs/lm1-one-upload-fills-the-disks.md) |
+| Front | A queue that stands holds what was answered in the last second, or 4,096 uploads. The pause after a round of refusals doubles, and each further round is paid for |
+| Node | Once a round has waited 800 ms, it holds only what it saved in the last 800 ms, or 256 uploads. It opens no round that has waited 2 s for a core, and none while a batch has waited 5 s for its commit. It [stores an upload once](bugs/lm1-one-upload-fills-the-disks.md) |
 
 ## Options
 Only those that have figures were built.
@@ -32,7 +32,18 @@ Only those that have figures were built.
 ## Measurements
 Each bug's page has its own scene, before and after.
 
+## Wrong guesses
+An independent test of `d6d80472` found two faults in the first form.
+
+- **We took a bound at each front for a bound on the queue** (FB3). Three fronts may hold 12,288 uploads, which was 5 s of the disks. After a pause of 8 s at 1,200 a second, no receipt came in time until the load ended.
+  The bound belongs where the fronts' queues meet, so each node now has a window. In the same scene the disks saved 2,400 a second, which is all they can, and the backlog was gone 14 s after the pause. That is one run.
+  The tests are `floods::a_node_that_is_a_second_behind_…` and `intake::window::tests`.
+- **We let a relay's failover rest on hedges** (FB1). A stranger's junk kept every bundle from being settled, so a route stayed with a front that was cut off, and the budget left 62 of 80 phones without a receipt.
+  A route now also leaves a front that says it is cut off. The test is `a_front_that_says_it_is_cut_off_is_left_though_no_copy_can_be_paid_for`.
+
 ## What is left
+- A node's window cannot tell a queue from a commit that takes over 800 ms whatever it holds. With such disks or keepers it saves only about 256 uploads for each commit's time, where it used to take all.
+  To go by the quickest recent commit would drift upwards in a long overload, since every commit is then slow.
 - A front's bound is in uploads, and is 64 MB for uploads of 16 kB while its nodes are down.
 - A store's peers still repeat a small put after 750 ms, within a bound of their own.
 - No seeded test yet starves each role and link in turn.

@@ -7,7 +7,7 @@
 //! the same however little it holds. See `journal/receipts-from-nodes.md`.
 //!
 //! But a triple's nodes write to the same disks, and a busy node can look like a frozen one. So every copy of a batch that a live
-//! node has is paid for from a [`RetryBudget`].
+//! node has, and each further round after all have refused it, is paid for from a [`RetryBudget`].
 
 mod blockage;
 mod caution;
@@ -210,7 +210,10 @@ impl Dispatcher {
         let (deadline, newcomer) = (Instant::now() + PATIENCE, self.for_a_newcomer());
         let mut pause = REFUSAL_PAUSE;
         while Instant::now() < deadline {
-            if let Some(outcomes) = newcomer.as_ref().unwrap_or(self).round(&body, deadline).await {
+            let may_offer = pause == REFUSAL_PAUSE || self.copies.spend(body.len(), Instant::now());
+            if may_offer
+                && let Some(outcomes) = newcomer.as_ref().unwrap_or(self).round(&body, deadline).await
+            {
                 return Some(outcomes);
             }
             sleep_until(deadline.min(Instant::now() + pause).into()).await;

@@ -3,6 +3,7 @@
 mod saving;
 mod stored;
 mod verdicts;
+mod window;
 
 use std::{
     sync::{
@@ -39,6 +40,7 @@ use self::{
     saving::save,
     stored::Stored,
     verdicts::{Lookups, verdicts},
+    window::Window,
 };
 use crate::Node;
 
@@ -55,6 +57,7 @@ const STOP_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) struct Intake {
     rounds: Rounds<Problem>,
     cores: Semaphore,
+    window: Window,
     stored: Stored,
     last_commit: Mutex<Option<Instant>>,
     lookups: Arc<Lookups>,
@@ -78,6 +81,7 @@ impl Intake {
         Self {
             rounds: Rounds::start(take, unavailable(AppendError::Busy)),
             cores: Semaphore::new(available_parallelism().map_or(1, usize::from)),
+            window: Window::default(),
             stored: Stored::default(),
             last_commit: Mutex::default(),
             lookups: Arc::default(),
@@ -177,6 +181,8 @@ async fn reminder(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, 
 /// One outcome for each upload, and whether anything was committed. After an error they may still be counted, and sending them
 /// again does no harm.
 async fn take(node: &Arc<Node>, uploads: Batch) -> Result<(Vec<Outcome>, bool), Problem> {
+    let in_window = node.intake.window.enter(uploads.len(), Instant::now());
+    let in_window = in_window.ok_or_else(|| unavailable(AppendError::Busy))?;
     let core = timeout(CORE_TIMEOUT, node.intake.cores.acquire()).await;
     let core =
         core.ok().filter(|_| !node.writing.is_stuck()).ok_or_else(|| unavailable(AppendError::Busy))?;
@@ -208,6 +214,9 @@ async fn take(node: &Arc<Node>, uploads: Batch) -> Result<(Vec<Outcome>, bool), 
     let (saved, has_committed) = saved.map_err(|_| unavailable(AppendError::Busy))??;
     for (place, receipt) in saved.into_iter().chain(probes).chain(verdicts.into_iter().flatten()) {
         outcomes[place] = Outcome::Receipt(receipt);
+    }
+    if has_committed {
+        in_window.committed(Instant::now());
     }
     Ok((outcomes, has_committed))
 }

@@ -249,6 +249,13 @@ impl Fronts {
         Err(no_answer())
     }
 
+    /// `front`, unless it has said that it is cut off from the groups and another has not.
+    pub fn or_one_in_touch(&self, front: usize) -> usize {
+        let is_cut_off = |front: &usize| self.fronts[*front].is_cut_off.load(Relaxed);
+        let other = is_cut_off(&front).then(|| self.next_turn() % self.count());
+        other.filter(|other| !is_cut_off(other)).unwrap_or(front)
+    }
+
     /// A front that has said that it is cut off from the groups gets no turn, unless all have. Nor does a far one, while a
     /// preferred one is in touch.
     fn next_turn(&self) -> usize {

@@ -87,7 +87,8 @@ impl Route {
         let errand = Errand { path: PathAndQuery::from_static(BUNDLE_PATH), body };
         drop(uploads);
         let current = self.state().current;
-        let first = self.fronts.stream(current).await?;
+        // Hedges alone would not find that out, since a stranger's junk can keep every bundle from being settled.
+        let first = self.fronts.stream(self.fronts.or_one_in_touch(current)).await?;
         let (first_front, mut calls) = (first.front(), stream::FuturesUnordered::new());
         let mut may_have_counted = first_front != self.home && self.probe(&errand, count);
 

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use h2::{RecvStream, server::SendResponse};
 use protocol::{
     GroupId, decode, encode,
-    service::{Batch, Outcome},
+    service::{Batch, Outcome, RELAY_CHECKPOINT_PATH},
 };
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig, crypto::aws_lc_rs::default_provider, pki_types::PrivateKeyDer,
@@ -23,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     bundles::{Bundles, Delivery},
-    fronts::Fronts,
+    fronts::{Fronts, Patience},
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -38,6 +38,8 @@ enum Manner {
     ReadsNothing,
     /// It reads each bundle, and says that it took too long.
     TimesOut,
+    /// It can reach no node, and says so with its checkpoint.
+    CutOff,
 }
 
 #[derive(Default)]
@@ -48,6 +50,11 @@ struct Seen {
 }
 
 async fn relay_to_a_front_that(manner: Manner) -> (Arc<Bundles>, Arc<Seen>) {
+    let (fronts, mut seen) = fronts_that(&[manner]).await;
+    (Bundles::new(fronts), seen.remove(0))
+}
+
+async fn fronts_that(manners: &[Manner]) -> (Arc<Fronts>, Vec<Arc<Seen>>) {
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let (provider, mut roots) = (Arc::new(default_provider()), RootCertStore::empty());
     roots.add(made.cert.der().clone()).unwrap();
@@ -57,9 +64,19 @@ async fn relay_to_a_front_that(manner: Manner) -> (Arc<Bundles>, Arc<Seen>) {
     let key = PrivateKeyDer::try_from(made.signing_key.serialize_der()).unwrap();
     let server = server.with_no_client_auth().with_single_cert(vec![made.cert.der().clone()], key).unwrap();
 
+    let tls = TlsAcceptor::from(Arc::new(server));
+    let (addresses, seen) =
+        join_all(manners.iter().map(|it| start_front(*it, tls.clone()))).await.into_iter().unzip();
+    let fronts = Fronts::start(addresses, &[], &Arc::new(client).into());
+    while fronts.links().any(|(_, links)| links == 0) {
+        sleep(Duration::from_millis(5)).await;
+    }
+    (fronts, seen)
+}
+
+async fn start_front(manner: Manner, tls: TlsAcceptor) -> (String, Arc<Seen>) {
     let (listener, seen) = (transport::listen("127.0.0.1:0").await.unwrap(), Arc::<Seen>::default());
-    let (address, tls) = (listener.local_addr().unwrap().to_string(), TlsAcceptor::from(Arc::new(server)));
-    let noted = seen.clone();
+    let (address, noted) = (listener.local_addr().unwrap().to_string(), seen.clone());
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             socket.set_nodelay(true).unwrap();
@@ -70,11 +87,7 @@ async fn relay_to_a_front_that(manner: Manner) -> (Arc<Bundles>, Arc<Seen>) {
             }
         }
     });
-    let fronts = Fronts::start(vec![address], &[], &Arc::new(client).into());
-    while !fronts.are_reachable() {
-        sleep(Duration::from_millis(5)).await;
-    }
-    (Bundles::new(fronts), seen)
+    (address, seen)
 }
 
 async fn answer(manner: Manner, seen: Arc<Seen>, mut body: RecvStream, mut reply: SendResponse<Bytes>) {
@@ -83,6 +96,7 @@ async fn answer(manner: Manner, seen: Arc<Seen>, mut body: RecvStream, mut reply
     let status = match manner {
         Manner::Answers => 200,
         Manner::TimesOut => 408,
+        Manner::CutOff => 203,
         Manner::ReadsNothing => std::future::pending().await,
     };
     let mut whole = Vec::new();
@@ -135,4 +149,17 @@ async fn few_of_the_bundles_that_a_front_fails_are_sent_again() {
     }
     let sent = seen.begun.load(Relaxed);
     assert!((BUNDLES + 1..=BUNDLES + BUNDLES / 3).contains(&sent), "{BUNDLES} were sent {sent} times");
+}
+
+#[tokio::test]
+async fn a_front_that_says_it_is_cut_off_is_left_though_no_copy_can_be_paid_for() {
+    let (fronts, _) = fronts_that(&[Manner::CutOff, Manner::Answers]).await;
+    let patience = Patience { with_silence: PATIENCE, with_progress: PATIENCE, is_download: false };
+    fronts.get(0, RELAY_CHECKPOINT_PATH, patience).await.unwrap();
+    assert!(fronts.copies.spend(1 << 60, std::time::Instant::now()));
+    let relay = Bundles::new(fronts);
+    for _ in 0..4 {
+        let delivery = relay.submit(GroupId(0), Bytes::from_static(&UPLOAD));
+        assert_eq!(timeout(PATIENCE, delivery).await, Ok(Ok(Some(Outcome::Invalid))));
+    }
 }

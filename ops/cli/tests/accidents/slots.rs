@@ -176,16 +176,21 @@ async fn f9_without_two_witnesses_a_release_waits_and_comes_as_soon_as_they_retu
 
 /// The stage's grace lasts only a second, so the clock need not move again.
 async fn release_across_an_outage_of_two_witnesses(stage: &Stage, hour: u32) {
-    let saved = stage.save_some().await;
+    let (saved, unsent) = (stage.save_some().await, stage.seal().await);
     cut_power(stage.all(Role::Witness)[..2].to_vec());
     stage.set_clock(hour + 3);
     let began = Instant::now();
     while began.elapsed() < OUTAGE {
-        assert_eq!(stage.send(&saved[0]).await, None);
+        // The node that has committed an upload may repeat its receipt.
+        let repeated = stage.send(&saved[0]).await;
+        assert!(matches!(repeated, None | Some(Verdict::Saved)), "{repeated:?}");
+        assert_eq!(stage.send(&unsent).await, None);
         assert_not_out(stage, hour).await;
     }
 
     stage.recover().await;
+    // Whichever verdict it gets, the release must agree with that.
+    stage.deliver(&unsent).await;
     stage.assert_whole(hour).await;
     stage.go_to(hour + 3).await;
     stage.save_some().await;

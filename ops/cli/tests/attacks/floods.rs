@@ -86,6 +86,27 @@ fn a_node_whose_batches_have_waited_longer_than_fronts_do_stores_no_more() {
 }
 
 #[test]
+fn a_node_that_is_a_second_behind_with_a_crowd_stores_nothing_behind_it() {
+    let operator = Operator::start();
+    let (uploads, group) = (operator.uploads([1, 2, 3]), operator.group());
+    let (node, keepers) = (&group.replicas[0], || operator.cluster.with_role(Role::Witness));
+    let is_stored = |upload: &Bytes| {
+        let mut sections = group.replicas.iter().flat_map(|it| it.sections());
+        sections.any(|it| it.digests.contains(&segment::Digest::of(upload)))
+    };
+    group.save(&uploads[..1]);
+    keepers().for_each(|it| it.pause());
+    std::thread::scope(|threads| {
+        threads.spawn(|| node.outcomes_of(&vec![uploads[1].clone(); 600]));
+        until("the crowd's batch", || is_stored(&uploads[1]));
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert!(node.outcomes_of(&uploads[2..]).is_err() && !is_stored(&uploads[2]), "it was taken");
+        keepers().for_each(|it| it.resume());
+    });
+    group.save(&uploads);
+}
+
+#[test]
 fn a_node_that_has_no_keys_does_not_tell_fronts_that_it_can_save_uploads() {
     let operator = Operator::start();
     let (group, unendorsed) = (operator.group(), operator.cluster.deployment().vendor().unwrap().make_chip());
