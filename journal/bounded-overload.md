@@ -30,7 +30,15 @@ Only those that have figures were built.
 | Refuse an upload at the relay if its length is not its offer's | It would not help an offer of 16 kB. Junk costs its sender as much as it costs the line |
 
 ## Measurements
-Each bug's page has its own scene, before and after.
+Each bug's page has its own scene, before and after. The node's part, which is the only work for each upload, was timed with `tally bench --mode pooled --rate 3000 --seconds 10 --server-cores 3`.
+The builds took turns. They were development builds on a very busy machine, and the second has other changes too. So this shows only that the cost is lost in the noise.
+
+| | Nodes' µs for a check-in | p99 in ms |
+|---|---|---|
+| Without tags, table and window | 209, 224, 211 | 97, 348, 98 |
+| With them | 192, 207, 209 | 98, 104, 151 |
+
+The relay's and the front's part is a few locks for each bundle or batch, and was not timed. No release build was measured.
 
 ## Wrong guesses
 An independent test of `d6d80472` found two faults in the first form.
