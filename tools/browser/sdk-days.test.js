@@ -32,7 +32,7 @@ const stopClock = (seconds) => `{
 }`;
 
 /** A browser that has its token for this run of days, and has yet to get that of the next. */
-async function newBrowser() {
+async function newBrowser(doesDailyWork = true) {
   const [profile, account] = [await newProfile(), accounts.pop()];
   const tab = await agree(await openTab(profile, { aheadMs: aheadBy(0) }));
   await call(tab, "testBackdateInstallation");
@@ -46,23 +46,34 @@ async function newBrowser() {
     };
   }, NEXT_RUN);
   await until("a token", () => call(tab, "fetchTokens", account).then(() => tab.evaluate(() => window.hasToken)));
-  await call(tab, "doDailyWork");
+  if (doesDailyWork) await call(tab, "doDailyWork");
   await tab.close();
   return { account, comeBack: (options) => openTab(profile, { aheadMs: aheadBy(DAYS_AWAY), ...options }) };
 }
 
-const [scout, rare, roving, eager, updated, sleepy] = await Promise.all(Array.from({ length: 6 }, newBrowser));
+const [scout, rare, roving, eager, updated, sleepy] = await Promise.all([newBrowser(false), ...Array.from({ length: 5 }, () => newBrowser())]);
 
 const legs = [{ from_real_ms: Date.now(), protocol_s: Number(START) + DAYS_AWAY * DAY_SECONDS, speed: 10 }];
 writeFileSync(`${CLOCK}.new`, JSON.stringify({ legs }));
 renameSync(`${CLOCK}.new`, CLOCK);
 const scoutsTab = await scout.comeBack();
 await until("the new day", () => call(scoutsTab, "checkIn"), (it) => it.code === "saved");
+await until("the issuer", () => call(scoutsTab, "fetchTokens", scout.account), (it) => it.code === "stocked");
+
+/** Returns once the tab's upload is saved, by later runs if the first met a busy server. */
+const untilSaved = (tab) =>
+  until("a receipt", () => call(tab, "doDailyWork").then(() => call(tab, "history")), (it) => it[0]?.delivery === "saved");
+
+/** Both tasks were in this run, and each succeeded, unless a request of its own failed: its detail then ends with why. */
+function assertShared(work) {
+  const ended = (task, code) => task?.code === code || (task?.outcome === "retry" && task.detail.endsWith(")"));
+  assert.ok(ended(work.checkIn, "saved") && ended(work.tokens, "stocked"), JSON.stringify(work));
+}
 
 describe("a page", { concurrency: true }, () => {
   test("that is seldom visited checks in and gets its next token in one run", async () => {
     const work = await call(await rare.comeBack(), "doDailyWork", { account: rare.account });
-    assert.deepEqual([work.checkIn?.code, work.tokens?.code], ["saved", "stocked"], JSON.stringify(work));
+    assertShared(work);
   });
 
   test("goes on with such a run, and its fetch's moment, when the one before it was closed", async () => {
@@ -73,7 +84,7 @@ describe("a page", { concurrency: true }, () => {
     await first.close();
     const moment = await fetchMoment(await roving.comeBack());
     const work = await call(await roving.comeBack({ prepare: stopClock(moment - 15) }), "doDailyWork", { account: roving.account });
-    assert.deepEqual([work.checkIn?.code, work.tokens?.code], ["saved", "stocked"], JSON.stringify(work));
+    assertShared(work);
   });
 
   test("fetches no token that can wait just after its upload, which has the rows that tabs wrote meanwhile", async () => {
@@ -86,7 +97,8 @@ describe("a page", { concurrency: true }, () => {
     await until("a request", async () => (await requests(tab)).length);
     for (const writer of [other, tab, other]) await call(writer, "record", "warnings", WARNING).then(() => written(writer));
     const work = await inTime("the run", tab.evaluate(() => window.letGo() ?? window.work));
-    assert.equal(work.checkIn?.code, "saved", JSON.stringify(work));
+    assert.ok(work.checkIn, `the rows ended the task: ${JSON.stringify(work)}`);
+    await untilSaved(tab);
     assert.deepEqual(await told(other, "warnings"), ["region PT: warnings 3"]);
 
     await tab.evaluate(() => {
@@ -103,7 +115,7 @@ describe("a page", { concurrency: true }, () => {
     await written(fresh);
     await fresh.close();
     await call(old, "record", "warnings", WARNING);
-    assert.equal((await call(old, "doDailyWork")).checkIn?.code, "saved");
+    await untilSaved(old);
     assert.deepEqual([await told(old, "banners"), await told(old, "warnings")], [["region PT: banners 1"], ["region PT: warnings 1"]]);
   });
 

@@ -36,7 +36,10 @@ fn lone_runs<const N: usize>(
         let mut session = tally.session().unwrap();
         session.change_timetable(|it| *it = Timetable::new(now() - 7 * DAY, false)).unwrap();
         session.issuer = Some(servers.clone());
-        block_on(Run { always_update_model: false, spare: Duration::from_secs(spare_seconds) }.on(&session))
+        let run = Run { always_update_model: false, spare: Duration::from_secs(spare_seconds) };
+        let work = block_on(run.on(&session));
+        assert!(work.problem.as_ref().is_none_or(|it| !it.contains("folder")), "{:?}", work.problem);
+        work
     })
 }
 
