@@ -12,6 +12,9 @@ The same mistake made a job per phone unasked, if such a quotient stood beside a
 
 **Wrong guess.** Rewriting the terms in the compiler would have left logged jobs wrong. Rewriting every division would have turned `n / uploads` into 1.
 
+**What the fix broke,** as a test of it found (FE2, FE3). A sum took the greatest power of its parts, so `(n - uploads) / n` was a rate, and read 0 whatever the data. A sum of unlike counts is now the side of no rate.
+And `n * a / b` beside a percentile was refused for a `per = 'phone'` that its SQL lacked, as was `a / SQRT(n)`. The first is by rows there, and the second is no rate anywhere.
+
 **Cost.** Those columns of logged jobs change their values.
 
 **Tests.** In `results`, `meaning::a_rate_per_phone_is_per_phone_however_it_is_written` and the three that follow it.

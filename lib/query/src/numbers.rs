@@ -10,7 +10,7 @@ use crate::{
     error::{Result, SqlError},
     expression::Table,
     parse::{Ordering, Statement},
-    quotients::divides_counts,
+    quotients::{divides_counts, is_mixed},
     select::{Role, Selection},
     terms::{Terms, resolved},
 };
@@ -71,10 +71,13 @@ impl Numbers {
         })
     }
 
-    /// Whether its arithmetic has a [rate of counts](divides_counts).
+    /// Whether its arithmetic has a [rate of counts](divides_counts), or [may have](is_mixed).
     pub fn divides_counts(&self) -> bool {
         let derived = self.derived.iter().map(|(_, term)| term);
-        derived.chain(&self.having).chain(self.order.iter().flat_map(|it| &it.term)).any(divides_counts)
+        derived
+            .chain(&self.having)
+            .chain(self.order.iter().flat_map(|it| &it.term))
+            .any(|it| divides_counts(it) || is_mixed(it))
     }
 }
 

@@ -31,10 +31,11 @@ fn has_means(job: &Job) -> bool {
     job.question.parse().is_ok_and(|it: Question| it.has_means())
 }
 
-fn is_mixed(term: &Term) -> bool {
+/// Whether some part of `term` is such a quotient.
+pub(crate) fn is_mixed(term: &Term) -> bool {
     match term {
         _ if is_rate(term) => false,
-        Term::Apply(Divide, sides) if sides.iter().all(|it| degree(it) > 0.0) => true,
+        Term::Apply(Divide, sides) if sides.iter().all(|it| degree(it) >= 1.0) => true,
         Term::Apply(_, operands) => operands.iter().any(is_mixed),
         _ => false,
     }
@@ -58,17 +59,21 @@ fn weigh(term: &mut Term, pairs: &[Pair], is_in_rate: bool) {
 }
 
 /// The power of the number of rows with which `term` grows. A test has none, so `IF(n > 100, …)` is about all rows, and nor has
-/// `uploads`, so `n / uploads` is the rows of a phone.
+/// `uploads`, so `n / uploads` is the rows of a phone. It is NaN where unlike counts are added, as in `n - uploads`, so that is the
+/// side of no rate.
 fn degree(term: &Term) -> f64 {
     let Term::Apply(operation, operands) = term else { return f64::from(matches!(term, Term::Count(1..))) };
-    let greatest = |of: &[Term]| of.iter().map(degree).reduce(f64::max).unwrap_or(0.0);
+    let common = |parts: &[Term]| {
+        let counted = parts.iter().filter(|it| it.nodes().iter().any(|it| matches!(it, Term::Count(_))));
+        counted.map(degree).reduce(|a, b| if a == b { a } else { f64::NAN }).unwrap_or(0.0)
+    };
     match (*operation, &operands[..]) {
         (Multiply, [a, b]) => degree(a) + degree(b),
         (Divide, [a, b]) => degree(a) - degree(b),
         (Sqrt, [a]) => degree(a) / 2.0,
         (Round | Trunc, [a, _]) => degree(a),
-        (If, [_, branches @ ..]) => greatest(branches),
-        (Add | Subtract | Least | Greatest | Abs | Floor | Ceil, all) => greatest(all),
+        (If, [_, branches @ ..]) => common(branches),
+        (Add | Subtract | Least | Greatest | Abs | Floor | Ceil, all) => common(all),
         _ => 0.0,
     }
 }

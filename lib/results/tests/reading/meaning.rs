@@ -204,6 +204,10 @@ fn a_rate_per_phone_is_per_phone_however_it_is_written() {
         // These divide by no count, so they are of all rows.
         (format!("({a} + {b}) / 10"), 155_000.0),
         (format!("{b} - {a} / 2"), 125_000.0),
+        (format!("{b} / SQRT(COUNT(*))"), 600_000.0 / 1_550_000f64.sqrt()),
+        // These set rows beside phones.
+        ("(COUNT(*) - uploads) / COUNT(*)".into(), 55.0 / 155.0),
+        ("COUNT(*) / (COUNT(*) + uploads)".into(), 155.0 / 255.0),
     ] {
         assert_holds(
             PER_PHONE,
@@ -235,6 +239,7 @@ fn such_a_rate_is_by_rows_beside_a_percentile_unless_the_job_is_per_phone() {
     assert!(!released(&compiled("epsilon = 1", &what).unwrap(), &few_overrule_much(), 0).per_phone);
     let fleet = [(900, events(1, "reported", 100)), (100, events(6, "trusted", 300))];
     assert_holds("epsilon = 1", &what, &fleet, 0.6, 0.1);
+    assert_holds("epsilon = 1", &format!("COUNT(*) * {what}"), &fleet, 900_000.0, 400_000.0);
 }
 
 #[test]
