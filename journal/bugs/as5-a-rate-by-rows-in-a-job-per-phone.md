@@ -14,6 +14,7 @@ The same mistake made a job per phone unasked, if such a quotient stood beside a
 
 **What the fix broke,** as a test of it found (FE2, FE3). A sum took the greatest power of its parts, so `(n - uploads) / n` was a rate, and read 0 whatever the data. A sum of unlike counts is now the side of no rate.
 And `n * a / b` beside a percentile was refused for a `per = 'phone'` that its SQL lacked, as was `a / SQRT(n)`. The first is by rows there, and the second is no rate anywhere.
+A logged job with a percentile and such a rate has means whether or not its SQL asked for them, and the fix turned its right 0.86 into 0.50 (FE4). It now stays by rows and is marked `may_be_miscompiled`, and an amendment with the same SQL replaces it. New jobs that do ask name revision 5.
 
 **Cost.** Those columns of logged jobs change their values.
 

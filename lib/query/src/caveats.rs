@@ -175,6 +175,7 @@ impl Caveat {
     /// Whether `job` was made in a form that may give wrong numbers, so that its SQL would now give another or be refused.
     pub fn must_replace(job: &Job) -> bool {
         Self::of(job).iter().any(|it| matches!(it, Self::UnevenBounds | Self::OffMidnight))
+            || crate::quotients::may_be_meant_by_rows(job)
     }
 
     /// Whether any count of `job` is free of its bounds, and so is whole unless phones are missing from it.
@@ -327,7 +328,8 @@ impl Caveat {
                 "May be miscompiled: the compiler that made this job misread chains such as 3 < x < 7, numbers as \
                  tests, and columns in double quotes. An earlier one also misread BETWEEN with an end that can be NULL, \
                  backslashes in strings, NUMERIC, COALESCE on aggregates, and the order of fractions in a CASE. Per \
-                 phone, n * a / b is by rows. If its SQL has one of those, its numbers may be wrong. Replace the job."
+                 phone, n * a / b is by rows, and so is a / (a + b) beside a percentile. \
+                 If its SQL has one of those, its numbers may be wrong. Replace the job."
                     .into()
             }
             Self::LateActions => "Late actions: this job leaves out some of what users do over three hours after a warning. A \

@@ -2,12 +2,15 @@
 //! out from the counts' means. Phones send those anyway, so this is done when a release is read, and holds for any logged job.
 
 use protocol::Job;
-use question::{Notes, Operation::*, Pair, Question, Term};
+use question::{Formula, Notes, Operation::*, Pair, Question, Term};
+
+/// The first [revision](Notes::compiler) that puts such a rate beside classes only if the SQL says `per = 'phone'`.
+pub(crate) const HAS_CLASSES_ONLY_IF_ASKED: u32 = 5;
 
 /// The notes of `job`, with the terms from which its results are worked out.
 pub fn notes_for_results(job: &Job) -> Notes {
     let mut notes = Notes::of(job);
-    if notes.terms().any(divides_counts) && has_means(job) {
+    if notes.terms().any(divides_counts) && has_means(job) && !is_unsaid(&notes) {
         let derived = notes.derived.iter_mut().map(|(_, term)| term);
         let terms =
             derived.chain(&mut notes.having).chain(notes.order.iter_mut().flat_map(|it| &mut it.term));
@@ -25,6 +28,19 @@ pub fn divides_counts(term: &Term) -> bool {
 /// of them make the rate.
 pub(crate) fn mixes_rows_and_phones(job: &Job) -> bool {
     Notes::of(job).terms().any(is_mixed) && has_means(job)
+}
+
+/// Whether `job` has such a rate, and may have means only for its percentile's sake. It then stays by rows, as it was logged.
+pub(crate) fn may_be_meant_by_rows(job: &Job) -> bool {
+    let notes = Notes::of(job);
+    is_unsaid(&notes) && notes.terms().any(divides_counts) && has_means(job)
+}
+
+/// Whether `notes` leave open if their SQL had `per = 'phone'`. No job had classes beside `a / b` without it.
+fn is_unsaid(notes: &Notes) -> bool {
+    notes.classes.is_some()
+        && notes.compiler < Some(HAS_CLASSES_ONLY_IF_ASKED)
+        && !notes.measures.iter().any(|it| matches!(it.formula, Formula::Ratio { .. }))
 }
 
 fn has_means(job: &Job) -> bool {

@@ -17,6 +17,7 @@ use crate::{
     Limit, Schema,
     coalesce::is_made_null,
     nulls::{is_ever_null, may_be_null},
+    quotients::{HAS_CLASSES_ONLY_IF_ASKED, may_be_meant_by_rows, mixes_rows_and_phones},
 };
 
 /// Those by which SQL is compiled.
@@ -38,6 +39,7 @@ pub(crate) enum Rules {
 /// `job`, naming a revision if it must.
 pub(crate) fn stamped(job: Job, schema: &Schema) -> Job {
     let revision = match () {
+        () if may_be_meant_by_rows(&job) => HAS_CLASSES_ONLY_IF_ASKED,
         () if Limit::of(&job).iter().any(|it| it.has_closed_test) => OPENS_ITS_OWN_TESTS,
         () if may_confuse_types(&job) => 3,
         () if may_have_first_faults(&job) || may_sum_a_null_test(&job, schema) => 2,
@@ -47,7 +49,10 @@ pub(crate) fn stamped(job: Job, schema: &Schema) -> Job {
 }
 
 pub(crate) fn may_be_miscompiled(job: &Job) -> bool {
-    may_have_first_faults(job) || may_confuse_types(job) || crate::quotients::mixes_rows_and_phones(job)
+    may_have_first_faults(job)
+        || may_confuse_types(job)
+        || mixes_rows_and_phones(job)
+        || may_be_meant_by_rows(job)
 }
 
 /// A chain such as `3 < x < 7` became a test of its column's whole range, or on aggregates an ordering of a test. `x = 0 OR 1`

@@ -252,6 +252,7 @@ fn sql_that_earlier_sdks_can_answer_gets_no_newer_form_unasked() {
         // Without a unit, its sum could not hold as many rows as its count.
         (SCHEMA, "COUNT(*), AVG(latency_ms) FROM scans", 3),
         (SCHEMA, "SUM(score * 100000), PERCENTILE_CONT(score, 0.5) FROM warnings", 2),
+        (SCHEMA, "AVG(latency_ms), PERCENTILE_CONT(latency_ms, 0.5) FROM scans", 3),
         (SCHEMA, "AVG(LEAST(latency_ms, 100)), PERCENTILE_CONT(latency_ms, 0.5) FROM scans", 2),
         (SCHEMA, "PERCENTILE_CONT(scans_seen, 0.5) FROM check_ins", 1),
         (SCHEMA, "PERCENTILE_CONT(latency_ms, 0.5) FROM scans", 3),

@@ -19,7 +19,8 @@ impl ReleaseReport {
         let is_weighted = match &measure.formula {
             Formula::Ratio { .. } | Formula::Percentile { .. } => true,
             Formula::Arithmetic(term) => {
-                query::divides_counts(term) || term.nodes().iter().any(|it| matches!(it, Term::Measure(_)))
+                query::divides_counts(term) && !self.caveats.contains(&query::Caveat::MayBeMiscompiled)
+                    || term.nodes().iter().any(|it| matches!(it, Term::Measure(_)))
             }
             Formula::Hourly { .. } => false,
         };

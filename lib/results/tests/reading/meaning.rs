@@ -243,6 +243,26 @@ fn such_a_rate_is_by_rows_beside_a_percentile_unless_the_job_is_per_phone() {
 }
 
 #[test]
+fn a_logged_one_beside_a_percentile_stays_by_rows_and_is_marked_since_its_sql_is_not_known() {
+    let what =
+        format!("{REPORTED} / ({REPORTED} + {TRUSTED}) AS x, PERCENTILE_CONT(score, 0.5) FROM warnings");
+    let (present, text) = (compiled("epsilon = 1", &what).unwrap(), sql("epsilon = 1", &what));
+    let earlier = query::recompile(&present, &text, &schema()).find(|it| question::Notes::of(it).per_phone);
+    let (earlier, asked) = (earlier.unwrap().check_for(false).unwrap(), compiled(PER_PHONE, &what).unwrap());
+    for (job, truth, is_marked) in [(earlier, 95.0 / 155.0, true), (asked, 0.95, false)] {
+        let (report, rate) = (released(&job, &few_overrule_much(), 0), found(&job, &few_overrule_much(), 0));
+        assert!((rate.value - truth).abs() < 0.05, "{rate:?} for {truth}");
+        let is_by_rows = report.heading_of(report.measures.last().unwrap()) == "x";
+        let marks = [
+            caveats(&report).contains(&"may_be_miscompiled".into()),
+            query::Caveat::must_replace(&job),
+            is_by_rows,
+        ];
+        assert_eq!(marks, [is_marked; 3]);
+    }
+}
+
+#[test]
 fn a_quotient_that_is_neither_a_count_nor_a_rate_per_phone_is_refused_or_else_marked() {
     let what = format!("COUNT(*) * {REPORTED} / ({REPORTED} + {TRUSTED}) FROM warnings");
     let refusal = compiled(PER_PHONE, &what).map(drop).unwrap_err();
