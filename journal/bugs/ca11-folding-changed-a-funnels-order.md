@@ -12,4 +12,4 @@
 
 **Test.** In `phone`, `steps::a_full_table_keeps_the_order_of_its_events_…`.
 
-**What is left.** With over 1,000 runs of unlike events in one table, the order can still change. The other choice is to drop events.
+**What is left.** If too few equal events are neighbours, the order can still change. Events of another table between them are enough for that, as a later test showed (FG5). The other choice is to drop events.
