@@ -204,6 +204,10 @@ fn a_rate_per_phone_is_per_phone_however_it_is_written() {
         // These divide by no count, so they are of all rows.
         (format!("({a} + {b}) / 10"), 155_000.0),
         (format!("{b} - {a} / 2"), 125_000.0),
+        (format!("{b} / SQRT(COUNT(*))"), 600_000.0 / 1_550_000f64.sqrt()),
+        // These set rows beside phones.
+        ("(COUNT(*) - uploads) / COUNT(*)".into(), 55.0 / 155.0),
+        ("COUNT(*) / (COUNT(*) + uploads)".into(), 155.0 / 255.0),
     ] {
         assert_holds(
             PER_PHONE,
@@ -235,6 +239,27 @@ fn such_a_rate_is_by_rows_beside_a_percentile_unless_the_job_is_per_phone() {
     assert!(!released(&compiled("epsilon = 1", &what).unwrap(), &few_overrule_much(), 0).per_phone);
     let fleet = [(900, events(1, "reported", 100)), (100, events(6, "trusted", 300))];
     assert_holds("epsilon = 1", &what, &fleet, 0.6, 0.1);
+    assert_holds("epsilon = 1", &format!("COUNT(*) * {what}"), &fleet, 900_000.0, 400_000.0);
+}
+
+#[test]
+fn a_logged_one_beside_a_percentile_stays_by_rows_and_is_marked_since_its_sql_is_not_known() {
+    let what =
+        format!("{REPORTED} / ({REPORTED} + {TRUSTED}) AS x, PERCENTILE_CONT(score, 0.5) FROM warnings");
+    let (present, text) = (compiled("epsilon = 1", &what).unwrap(), sql("epsilon = 1", &what));
+    let earlier = query::recompile(&present, &text, &schema()).find(|it| question::Notes::of(it).per_phone);
+    let (earlier, asked) = (earlier.unwrap().check_for(false).unwrap(), compiled(PER_PHONE, &what).unwrap());
+    for (job, truth, is_marked) in [(earlier, 95.0 / 155.0, true), (asked, 0.95, false)] {
+        let (report, rate) = (released(&job, &few_overrule_much(), 0), found(&job, &few_overrule_much(), 0));
+        assert!((rate.value - truth).abs() < 0.05, "{rate:?} for {truth}");
+        let is_by_rows = report.heading_of(report.measures.last().unwrap()) == "x";
+        let marks = [
+            caveats(&report).contains(&"may_be_miscompiled".into()),
+            query::Caveat::must_replace(&job),
+            is_by_rows,
+        ];
+        assert_eq!(marks, [is_marked; 3]);
+    }
 }
 
 #[test]
