@@ -7,7 +7,7 @@ An independent test of `7b0cf15e` found both.
 **The cause.** Notes that did not parse were read as empty ones, and no readers means all. The front then wrote fresh notes over them. Nothing checked `renewal_of`.
 
 **The fix.** A new job's notes must parse, and have no unknown name, such as `reader`. A job that names an earlier term must be its next term. Logged notes that do not parse now read as having no other readers, and keep their team if that can be made out.
-Routes ask one function who may read, and it takes a name, so none can go by one job's notes.
+Routes ask one function who may read, and it takes a name, so none can go by one job's notes. A job that was drafted with no team is refused if its name has got one meanwhile.
 
 **A choice.** Closing such a job to all but publishers would have shut a deployment with no teams out of its own results. With no team, it stays open to the tokens that have none.
 

@@ -1,4 +1,4 @@
-# WC3 to WC11, WB1, WB2: what the console misstated
+# WC3 to WC11, WB1, WB2, WB5, WB10, WB11: what the console misstated
 
 An independent test of `7b0cf15e` found these, in a browser.
 
@@ -14,6 +14,9 @@ An independent test of `7b0cf15e` found these, in a browser.
 | WC10, WB1 | The demo held 26,000% of its budget, and a team there could create nothing | The budget counted jobs that only simulated phones answer, which a plan leaves out | Both leave them out |
 | WC11 | Health blamed the aggregators for two witnesses | Any group that did not serve was taken to be down | If its replicas are up, the banner gives what they wait for. Old signatures are not shown in green |
 | WB2 | The page of a job that was amended on its first day crashed | Such a job has no release of its own | It shows its lead-in's, or says that it has none |
+| WB5 | Typing MX chose the region XK | The list was made anew after each letter, and forgot the first | A list that has the keyboard stays in the page |
+| WB10 | Amended and retired jobs showed their first end | The list printed the entry's dates | It gives the amendment's, or says that they were planned |
+| WB11 | A phone allows ε 4, and the largest ε that fits was 4.382 | The two are at different deltas | The page and the command say so |
 
 None of these adds a request, but for one to find that lead-in.
 
