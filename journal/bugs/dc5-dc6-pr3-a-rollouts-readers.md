@@ -10,6 +10,8 @@ An independent test of `7b0cf15e` found all three, in plain use.
 
 **A wrong guess.** The first plan for PR3 gave each rate the stage's list, with `*` for all. That would have opened the earlier results of a private job whose name a rate took.
 
+**A regression.** Whole jobs differ between releases, so a repeat of a start that `7b0cf15e` had logged was refused. An independent test of the fix found it. That release's form is now tried too, and `drafting.rs` has the test.
+
 **The cost.** Showing a rollout looks up one list more for each rate.
 
 **The test** is `readers::a_rollout_has_one_list_of_readers_and_an_edited_one_is_no_repeat`.

@@ -10,6 +10,9 @@ An independent test of `7b0cf15e` found it.
 
 **A wrong guess.** Passing over every entry with `renewal_of` is simpler. But earlier releases let anybody write that note, and a private job that had it would have become public.
 
+**A regression.** The first fix also passed over the term that is resumed when a successor is retired, so that successor's readers stayed for good. An independent test of the fix found it.
+Such a term is now the team's word. It is told by the log: a job that was logged since its origin starts no earlier than it does.
+
 **The cost.** Finding a name's readers reads four notes of each term since its last written job.
 
-**The test** is `a_renewal_does_not_bring_back_a_list_of_readers_that_was_replaced`, in the front's `terms_tests.rs`.
+**The tests** are `a_renewal_does_not_bring_back_a_list_of_readers_that_was_replaced` and `a_term_that_is_resumed_brings_back_its_readers_and_may_have_notes_of_its_own`, in the front's `terms_tests.rs`.

@@ -11,6 +11,8 @@ A term without its team no longer opens the name to all. Lead-ins keep unknown n
 
 **A wrong guess.** Always writing the notes as plain JSON would have sorted their members. A job is found again by its id, so the compiler's order is kept whenever that loses nothing.
 
+**A regression.** A front that resumed a job then refused its term, for the unknown note that it had kept. An independent test of the fix found it. A true next term is now spared that check.
+
 **What stays.** A term that an earlier ledger has logged cannot be changed, and phones have answered it as it stands. So the ledger is upgraded before the fronts.
 
 **The cost.** Planning a term reads one note of each earlier term.

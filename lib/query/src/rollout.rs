@@ -6,7 +6,7 @@ use privacy::{Budget, METER_DAYS};
 use protocol::{Dimension, Domain, Job, JobError, Slot, Slots};
 use question::{CHECK_INS, Criteria, Criterion, Expr, Formula, Notes, Question, Rollout, Stage, Value};
 
-use crate::{Circumstances, Schema, SqlError, compile_per_phone};
+use crate::{Circumstances, Schema, SqlError, compile::compile_per_phone, revision::Rules};
 
 /// The one dimension of those jobs.
 const ARM: &str = "arm";
@@ -72,6 +72,24 @@ pub fn jobs(
     schema: &Schema,
     circumstances: Circumstances,
 ) -> Result<Vec<Job>, RolloutError> {
+    jobs_by(Rules::Present, request, schema, circumstances)
+}
+
+/// The same as the first release with rollouts made them, so that one which it logged is found again.
+pub fn earlier_jobs(
+    request: &Request<'_>,
+    schema: &Schema,
+    circumstances: Circumstances,
+) -> Result<Vec<Job>, RolloutError> {
+    jobs_by(Rules::Fifth, request, schema, circumstances)
+}
+
+fn jobs_by(
+    rules: Rules,
+    request: &Request<'_>,
+    schema: &Schema,
+    circumstances: Circumstances,
+) -> Result<Vec<Job>, RolloutError> {
     let circumstances = Circumstances { lead_in: None, ..circumstances };
     let &Request { name, sql, higher_is_better, model, stage } = request;
     if !(1..=MAX_RATES).contains(&sql.len()) {
@@ -79,8 +97,8 @@ pub fn jobs(
     }
     let (mut jobs, mut rates) = (Vec::new(), Vec::new());
     for (at, sql) in sql.iter().enumerate() {
-        let job =
-            compile_per_phone(name, sql, schema, circumstances).map_err(|why| RolloutError::Sql(at, why))?;
+        let job = compile_per_phone(rules, name, sql, schema, circumstances)
+            .map_err(|why| RolloutError::Sql(at, why))?;
         let names = rates_of(&job)?;
         let job = Job { name: format!("{name}.{}", names[0]), ..job };
         rates.extend(names.into_iter().map(|name| Criterion {
@@ -117,7 +135,7 @@ pub fn jobs(
         ..aim.clone()
     };
     jobs.push(sizes.calibrated()?);
-    let mut jobs = Vec::from_iter(jobs.into_iter().map(|it| by_arm(it, request, &aim, schema)));
+    let mut jobs = Vec::from_iter(jobs.into_iter().map(|it| by_arm(rules, it, request, &aim, schema)));
     let last = jobs.len() - 1;
     jobs[last] = for_stage(&jobs[last], stage.percent, aim.slots.start)?;
     Ok(jobs)
@@ -168,11 +186,11 @@ fn rates_of(job: &Job) -> Result<Vec<String>, RolloutError> {
 }
 
 /// All rows of `job` are counted in one cohort, and the phone puts its arm in that one's place.
-fn by_arm(job: Job, request: &Request<'_>, aim: &Job, schema: &Schema) -> Job {
+fn by_arm(rules: Rules, job: Job, request: &Request<'_>, aim: &Job, schema: &Schema) -> Job {
     let candidate = request.stage.candidate;
     let mut question = job.question.parse::<Question>().expect("it has just been compiled");
     // An app that passes over the candidate would run one model in both arms.
-    question.needs.extend(schema.need_for_model(request.model));
+    question.needs.extend(schema.need_for_model(request.model).filter(|_| matches!(rules, Rules::Present)));
     // Earlier SDKs skip it anyway, so it need take none of their room.
     let question = Question { least_edition: Some(3), ..question };
     let question = question.selecting(ARM, Expr::Value(Value::Name(ARMS[0].into())));

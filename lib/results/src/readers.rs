@@ -58,10 +58,10 @@ fn is_echo(job: &CheckedJob, earlier: &[Arc<CheckedJob>]) -> bool {
     }
     let said = |job: &CheckedJob| serde_json::from_str::<Said>(&job.notes).ok();
     let Some(Said { team, readers, renewal_of, leads_into }) = said(job) else { return false };
-    let origin =
-        renewal_of.or(leads_into.map(|it| it.job)).and_then(|id| earlier.iter().rfind(|it| it.id() == id));
-    origin.is_some_and(|origin| {
-        team.is_none()
-            || said(origin).is_some_and(|it| it.team.is_none() || (it.team, it.readers) == (team, readers))
-    })
+    let origin = renewal_of.or(leads_into.map(|it| it.job));
+    let Some(at) = origin.and_then(|id| earlier.iter().rposition(|it| it.id() == id)) else { return false };
+    // A term that takes a retired successor's place is there by its team's wish, and brings its word back.
+    let is_resumed = earlier[at + 1..].iter().any(|it| it.slots.start >= job.slots.start);
+    let is_same = |it: Said| it.team.is_none() || (&it.team, &it.readers) == (&team, &readers);
+    team.is_none() || !is_resumed && said(&earlier[at]).is_some_and(is_same)
 }

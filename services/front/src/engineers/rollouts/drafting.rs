@@ -40,7 +40,7 @@ impl Neighbours {
                 None => plain,
             })
         };
-        self.compiled(new, candidate, schema, self.next_midnight())?.into_iter().map(complete).collect()
+        self.drafted(new, candidate, schema, self.next_midnight())?.into_iter().map(complete).collect()
     }
 
     /// Whether `new` asks for the very rollout that began with the stage `first`. The day may have turned since.
@@ -60,10 +60,10 @@ impl Neighbours {
             let rate = || self.ever_named(&job.name).iter().rfind(|it| it.slots == first.slots);
             Some(first).filter(|it| it.name == job.name).or_else(rate).is_some_and(is_it)
         };
-        Ok(self
-            .compiled(new, candidate, schema, first.slots.start.min(self.next_midnight()))?
-            .iter()
-            .all(is_logged))
+        let midnight = first.slots.start.min(self.next_midnight());
+        let earlier = || self.compiled(rollout::earlier_jobs, new, candidate, schema, midnight);
+        Ok(self.drafted(new, candidate, schema, midnight)?.iter().all(is_logged)
+            || earlier().is_ok_and(|jobs| jobs.iter().all(is_logged)))
     }
 
     /// Those of the stage after `last`.
@@ -100,8 +100,23 @@ impl Neighbours {
             .filter(|it| !it.contains(EVERYONE))
     }
 
+    fn drafted(
+        &self,
+        new: &NewRollout,
+        candidate: Hash,
+        schema: &Schema,
+        midnight: Slot,
+    ) -> Result<Vec<Job>, Problem> {
+        let jobs = self.compiled(rollout::jobs, new, candidate, schema, midnight)?;
+        // Each job has a name of its own, which would keep its own list.
+        let readers =
+            Notes::of(&jobs[0]).readers.or_else(|| self.narrowest_readers(jobs.iter().map(|it| &it.name)));
+        Ok(jobs.into_iter().map(|job| with_readers(job, &readers)).collect())
+    }
+
     fn compiled(
         &self,
+        compile: fn(&Request<'_>, &Schema, Circumstances) -> Result<Vec<Job>, RolloutError>,
         new: &NewRollout,
         candidate: Hash,
         schema: &Schema,
@@ -117,19 +132,14 @@ impl Neighbours {
             stage: Stage { candidate, percent: *percent },
         };
         let circumstances = Circumstances { parts: self.circumstances.parts, ..midnight.into() };
-        let jobs = rollout::jobs(&request, schema, circumstances).map_err(|why| match why {
+        let jobs = compile(&request, schema, circumstances).map_err(|why| match why {
             RolloutError::Sql(0, why) => Problem::bad_request("bad_sql", why.render(name, &sql[0])),
             RolloutError::Sql(at, why) => {
                 Problem::bad_request("bad_sql", why.render(&format!("guard {at}"), &sql[at]))
             }
             other => bad_rollout(other),
         })?;
-        // Each job has a name of its own, which would keep its own list.
-        let readers =
-            Notes::of(&jobs[0]).readers.or_else(|| self.narrowest_readers(jobs.iter().map(|it| &it.name)));
-        let complete =
-            |job| with_readers(query::with_least_schema(job, schema, &self.earlier_schemas), &readers);
-        Ok(jobs.into_iter().map(complete).collect())
+        Ok(jobs.into_iter().map(|job| query::with_least_schema(job, schema, &self.earlier_schemas)).collect())
     }
 
     /// The teams that may read the results of all these `names`. `None` if all may.
@@ -144,4 +154,33 @@ fn with_readers(job: Job, readers: &Option<BTreeSet<String>>) -> Job {
 
 fn bad_rollout(why: RolloutError) -> Problem {
     Problem::bad_request("bad_rollout", why)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rollout_that_the_release_before_logged_is_found_again_unless_it_was_edited() {
+        let (schema, candidate): (Schema, _) = (Schema::EXAMPLE.parse().unwrap(), Hash([1; 32]));
+        let mut all = Neighbours::none(22_000 * 86_400, &schema, 100);
+        let asking = |options: &str| NewRollout {
+            name: "trial".into(),
+            sql: format!(
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1{options}) COUNTIF(action = 'trusted') / COUNT(*) AS r FROM warnings"
+            ),
+            guards: Vec::new(),
+            model: 2,
+            percent: 1,
+            higher_is_better: Vec::new(),
+        };
+        let jobs = all
+            .compiled(rollout::earlier_jobs, &asking(""), candidate, &schema, all.next_midnight())
+            .unwrap();
+        assert_ne!(jobs, all.drafted(&asking(""), candidate, &schema, all.next_midnight()).unwrap());
+        let jobs = Vec::from_iter(jobs.into_iter().map(|it| prepare(it, all.trust()).unwrap().0));
+        all.by_name = Arc::new(jobs.iter().map(|it| (it.name.clone(), vec![it.clone()])).collect());
+        let is_found = |options| all.has_logged(&asking(options), candidate, &schema, &jobs[1]).unwrap();
+        assert!(is_found("") && !is_found(", threshold = 1000"));
+    }
 }

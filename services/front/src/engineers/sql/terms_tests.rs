@@ -161,6 +161,20 @@ fn a_job_is_not_given_to_a_team_that_could_not_end_its_pause() {
 }
 
 #[test]
+fn a_term_that_is_resumed_brings_back_its_readers_and_may_have_notes_of_its_own() {
+    let first = edited(&daily(), |it| it["ticket"] = json!(7));
+    let (term, mut catalog) = renewed(std::slice::from_ref(&first));
+    prepare(term.clone(), &crate::keyless_trust()).unwrap();
+    let successor = Job { slots: term.slots, ..edited(&daily(), |it| it["readers"] = json!(["board"])) };
+    let next = renewed(&[first, term.clone()]).0;
+    let board = Caller { teams: ["board".into()].into(), ..Caller::named("zoe") };
+    for (job, may_read) in [(successor, true), (term, false), (next, false)] {
+        catalog.push(encode(&Entry::Job(job)).into()).unwrap();
+        assert_eq!(board.may_read(&catalog, "daily"), may_read);
+    }
+}
+
+#[test]
 fn a_large_fleet_has_room_for_a_job_by_domain_and_its_roll() {
     let mut all = Neighbours::none(DAY.slots().start.time(), &schema(), 100);
     all.phones = 400_000_000;
