@@ -35,4 +35,4 @@ With the parts named, a rollback of the stage that was seen succeeds if that sta
 
 ## What it costs
 
-COSTS
+A write that nothing races takes the same requests as before. One that is outdated is decided again, and waits for the witnesses once more.
