@@ -36,3 +36,13 @@ With the parts named, a rollback of the stage that was seen succeeds if that sta
 ## What it costs
 
 A write that nothing races takes the same requests as before. One that is outdated is decided again, and waits for the witnesses once more.
+
+These are milliseconds through one front, on four cores of a busy machine: the median of five, and the worst. "Before" is a release build and "after" a debug build, run side by side, so the difference is a rough upper bound.
+
+| | Before, no other jobs | After | Before, beside 40 | After |
+|---|---|---|---|---|
+| Create a job | 216, 384 | 231, 467 | 258, 260 | 262, 310 |
+| Retire it | 61, 68 | 86, 96 | 85, 102 | 114, 139 |
+| Start a rollout | 234, 540 | 260, 595 | 268, 274 | 291, 370 |
+| Widen it | 113, 139 | 133, 144 | 129, 142 | 157, 175 |
+| Take it back | 56, 88 | 76, 109 | 88, 95 | 73, 103 |
