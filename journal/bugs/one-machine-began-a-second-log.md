@@ -8,7 +8,8 @@
 | After the only front had moved, `tally endorse renew --every` dialled the old address for ever, though it had the new `public/` | It read that folder once | It reads it again after each failure |
 
 The note cannot be in `data/`, and is written only once there is data, so a first start that fails can be repeated. A backup from before the first start lacks it.
-Roles that are started one by one, as under systemd, do not look at it. The endorser does not start afresh at every turn, since it would fetch the whole log each time.
+Our first fix checked only a start of the whole, and a later test (FF5) found that one witness, started alone, then passed for a memory of the log. So that start is checked too.
+`tally run`, as under systemd, does not look at the note. The endorser does not start afresh at every turn, since it would fetch the whole log each time.
 
 **Cost.** To wipe a trial deployment, make a new one. After a failure an endorser fetches the log again.
 

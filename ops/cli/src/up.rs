@@ -34,6 +34,7 @@ pub async fn run(args: Args) -> Result<()> {
     binaries.aggregator = args.aggregator.unwrap_or(binaries.aggregator);
     match machine_folder(&args.folder, args.machine.as_deref())? {
         Some(folder) => {
+            folder.require_no_second_log()?;
             let nodes = folder.nodes()?.into_iter();
             let processes: Vec<_> =
                 nodes.map(|node| Process::new(node, folder.clone(), binaries.clone())).collect();

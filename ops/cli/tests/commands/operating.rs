@@ -181,10 +181,12 @@ fn a_deployment_on_one_machine_that_has_lost_its_data_begins_no_second_log() {
         }
     };
     move_data("data", "elsewhere");
-    let mut up = site.start("up");
-    let said = eventually(|| Some(up.output()).filter(|it| it.ends_with('\n')).ok_or_else(String::new));
-    assert!(said.contains("would begin a second log"), "{said}");
-    assert!(!up.ended().success());
+    for line in ["up --machine witness-1", "up --dir tally-local/machines/ledger-1", "up"] {
+        let mut up = site.start(line);
+        let said = eventually(|| Some(up.output()).filter(|it| it.ends_with('\n')).ok_or_else(String::new));
+        assert!(said.contains("would begin a second log"), "{line}: {said}");
+        assert!(!up.ended().success());
+    }
     move_data("elsewhere", "data");
     site.up();
 }
