@@ -8,6 +8,6 @@
 
 **The fix.** The database has format 2, with the same files. An old tab's calls then throw, and say to reload the page.
 
-**The cost.** An old tab records nothing more, and its `optOut()` throws, until it is reloaded. A site cannot go back to the earlier package, which the state's format 6 rules out too.
+**The cost.** An old tab records nothing more, and its `optOut()` throws, until it is reloaded. A new tab that hears its withdrawal opts out for it (FG4), even if only domains were meant, since the message does not say. With no new tab open, the call only throws. A site cannot go back to the earlier package, which the state's format 6 rules out too.
 
 **The test.** `tools/browser/sdk-tabs.test.js`: "takes over a profile of format 1 with full storage".

@@ -150,6 +150,8 @@ describe("a page", { concurrency: 3 }, () => {
     await until("full storage", write, (it) => it === "QuotaExceededError");
     const fresh = await openTab(profile);
     assert.deepEqual([await call(fresh, "isOptedOut"), await isStored(fresh, DOMAIN), await write()], [false, true, "VersionError"]);
+    await old.evaluate(() => new BroadcastChannel("tally").postMessage(null));
+    await until("the old tab's withdrawal", () => call(fresh, "isOptedOut"));
   });
 
   test("keeps the last of the choices that it makes without waiting", async () => {

@@ -21,8 +21,8 @@ export class Withdrawals {
     private readonly hear: (consent: Consent) => void,
   ) {
     this.#tabs = new BroadcastChannel(name);
-    // A tab of format 1 does not say which.
-    this.#tabs.onmessage = ({ data }): void => hear(data === "domains" ? "domains" : "all");
+    // A tab of format 1 can no longer store its withdrawal, and does not say which it is. So this one makes the greater.
+    this.#tabs.onmessage = ({ data }): void => (CONSENTS.includes(data) ? hear(data) : this.make("all"));
   }
 
   make(consent: Consent): void {

@@ -67,8 +67,7 @@ class _Connection(Https):
 
     def send(self, request: Request) -> Response:
         with interruption.deferred():
-            headers = self._headers(request)
-            return exiting.until_exit(lambda: self._send(request, headers))
+            return exiting.until_exit(lambda: self._send(request, self._headers(request)))
 
     def _headers(self, request: Request) -> dict[str, str]:
         headers = {"User-Agent": "tally"}

@@ -11,6 +11,7 @@ import threading
 from collections.abc import Callable
 from queue import SimpleQueue
 
+from . import interruption
 from .bindings import HttpsError, Response, await_stopped_requests
 
 _is_exiting = threading.Event()
@@ -20,7 +21,9 @@ _awaited: set[SimpleQueue[Response | BaseException]] = set()
 
 def until_exit(send: Callable[[], Response]) -> Response:
     """Returns what `send` does, unless the app exits first."""
-    if threading.current_thread() is threading.main_thread() or _is_exiting.is_set():
+    # Nothing joins a thread of the app's own, so that must not be woken.
+    is_apps_thread = interruption.is_in_a_task() or threading.current_thread() is threading.main_thread()
+    if is_apps_thread or _is_exiting.is_set():
         return send()
     endings: SimpleQueue[Response | BaseException] = SimpleQueue()
 

@@ -17,6 +17,11 @@ from .bindings import HttpsError, Tally
 _caught: ContextVar[list[BaseException] | None] = ContextVar("caught", default=None)
 
 
+def is_in_a_task() -> bool:
+    """Whether the app has called a task on this thread."""
+    return _caught.get() is not None
+
+
 @contextlib.contextmanager
 def deferred() -> Iterator[None]:
     """Surrounds one request."""
