@@ -11,8 +11,6 @@ pub struct Listing {
     /// Whether the process that lists has run since before the segment opened, and has lost none of its batches. Its list then has
     /// all that this store ever confirmed, whatever became of any other disk. This is no part of the encoding.
     pub is_firsthand: bool,
-    /// Whether the store may have more, in blocks that it cannot read just now. Nor is this part of the encoding.
-    pub is_partial: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,7 +63,7 @@ impl FromIterator<(Ballot, u64)> for Listing {
                 _ => runs.push(new),
             }
         }
-        Self { runs, is_firsthand: false, is_partial: false }
+        Self { runs, is_firsthand: false }
     }
 }
 
@@ -80,11 +78,7 @@ impl TryFrom<Vec<Run>> for Listing {
 
     fn try_from(runs: Vec<Run>) -> Result<Self, Self::Error> {
         let is_sound = runs.iter().all(|run| run.first <= run.last) && runs.is_sorted_by(Run::is_apart_from);
-        if is_sound {
-            Ok(Self { runs, is_firsthand: false, is_partial: false })
-        } else {
-            Err("the runs are out of order")
-        }
+        if is_sound { Ok(Self { runs, is_firsthand: false }) } else { Err("the runs are out of order") }
     }
 }
 

@@ -219,17 +219,6 @@ impl Sealer {
         self.stage = Stage::Logging(Attempt::Due);
     }
 
-    /// A store that cannot read some blocks is one bad disk, so it is not waited for while every saved batch is also on a store that
-    /// lists all that it has. But it may have all that is left of a segment, and a loss needs its word.
-    fn can_do_with(&self, listing: &Listing) -> bool {
-        let lists = || self.stores.values().flatten().chain([listing]);
-        let excused = self.open.stores.len() - self.stores.len();
-        let has_a_batch = |it: &Listing| it.runs().any(|(ballot, _)| ballot != Ballot::FENCE);
-        !listing.is_partial
-            || excused + lists().filter(|it| it.is_partial).count() < self.open.copies.into()
-                && (self.tip.is_some() || lists().any(has_a_batch))
-    }
-
     /// Whether every saved batch must be in a list that no restore can have shortened.
     fn stores_vouch(&self) -> bool {
         let firsthand = self.stores.values().flatten().filter(|listing| listing.is_firsthand).count();
@@ -271,7 +260,6 @@ impl Machine for Sealer {
     }
 
     fn on_reply(&mut self, call: Call, reply: Option<Reply>) {
-        let reply = reply.filter(|it| !matches!(it, Reply::Listed(listing) if !self.can_do_with(listing)));
         match (call.request, &mut self.stage, reply) {
             (Request::Keeper(call), Stage::Fencing(fence), reply) => {
                 fence.on_answer(*call, reply.and_then(Reply::of_keeper));

@@ -144,17 +144,12 @@ impl Store {
 
     /// Which of a segment's batches can be read just now. It does not show that any other is absent.
     pub async fn list_readable_batches(&self, segment: SegmentId) -> Result<Listing, Error> {
-        self.with_log(&self.0.listers, segment, |log| log.list(false)).await
+        self.with_log(&self.0.listers, segment, Log::list_readable).await
     }
 
-    /// Which of a segment's batches are here. The list is [partial](Listing::is_partial) while any block of the segment cannot be read.
+    /// Which of a segment's batches are here. It fails while any block of the segment cannot be read.
     pub async fn list_batches(&self, segment: SegmentId) -> Result<Listing, Error> {
-        self.with_log(&self.0.listers, segment, |log| log.list(true)).await
-    }
-
-    /// Why some list is partial, in words.
-    pub fn unread_blocks(&self) -> Option<String> {
-        lock(&self.0.segments).values().find_map(|queue| queue.log().unread())
+        self.with_log(&self.0.listers, segment, Log::list).await
     }
 
     /// The segments that take up space here.

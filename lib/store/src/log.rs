@@ -174,27 +174,18 @@ impl Log {
         })
     }
 
-    /// It leaves out the batches whose last read failed, unless it is to `trust` them.
-    pub fn list(&self, trust: bool) -> Result<Listing, Error> {
-        let index = self.whole_index().map(|whole| whole.0).or_else(|_| self.loaded_index())?;
-        let places = index.places.iter().filter(|(_, place)| trust || !index.unreadable.contains(place));
-        let mut listing = Listing::from_iter(places.map(|(key, _)| *key));
-        (listing.is_firsthand, listing.is_partial) = (trust && index.is_firsthand, !index.unread.is_empty());
+    pub fn list(&self) -> Result<Listing, Error> {
+        let Whole(index) = self.whole_index()?;
+        let mut listing = Listing::from_iter(index.places.keys().copied());
+        listing.is_firsthand = index.is_firsthand;
         Ok(listing)
     }
 
-    /// Which blocks could not be read when they were last tried, in words.
-    pub fn unread(&self) -> Option<String> {
-        self.unread_of(&lock(&self.index))
-    }
-
-    fn unread_of(&self, index: &Index) -> Option<String> {
-        let Place { file, offset } = index.unread.first()?;
-        let (path, count) = (self.folder.path_of(self.stem(*file)), index.unread.len());
-        Some(format!(
-            "it cannot read {count} blocks of a segment, the first at byte {offset} of {}",
-            path.display()
-        ))
+    /// There may be more, in blocks that cannot be read.
+    pub fn list_readable(&self) -> Result<Listing, Error> {
+        let index = self.whole_index().map(|whole| whole.0).or_else(|_| self.loaded_index())?;
+        let readable = index.places.iter().filter(|(_, place)| !index.unreadable.contains(place));
+        Ok(readable.map(|(key, _)| *key).collect())
     }
 
     /// Notes that this process has stored the first batch for the segment's opener.
@@ -236,10 +227,12 @@ impl Log {
             }
         }
         let index = lock(&self.index);
-        match self.unread_of(&index) {
-            None => Ok(Whole(index)),
-            Some(blocks) => Err(Error::Failed(format!("{blocks} ({failure})"))),
-        }
+        let Some(Place { file, offset }) = index.unread.first().copied() else { return Ok(Whole(index)) };
+        let (path, count) = (self.folder.path_of(self.stem(file)), index.unread.len());
+        Err(Error::Failed(format!(
+            "it cannot read {count} blocks of a segment, the first at byte {offset} of {} ({failure})",
+            path.display()
+        )))
     }
 
     fn read_at(&self, place: Place) -> io::Result<Option<(BatchName, Bytes)>> {

@@ -11,7 +11,7 @@ use transport::{CallError, Client, Method, Problem, Replicas, StatusCode};
 use crate::{
     Error, FileName, MAX_BLOB_BYTES,
     files::to_hex,
-    routes::{ABSENT, FIRSTHAND_HEADER, OPENING, PARTIAL, PARTIAL_HEADER, root},
+    routes::{ABSENT, FIRSTHAND_HEADER, OPENING, root},
 };
 
 /// One node's [`Store`](crate::Store), with the same calls. Only that very store can make a get say `None`.
@@ -88,11 +88,10 @@ impl Remote {
 
     /// Which of a segment's batches it has.
     pub async fn list_batches(&self, segment: SegmentId) -> Result<Listing, RemoteError> {
-        let path = format!("{}/{}?{PARTIAL}", self.root, named("segments", &segment));
+        let path = format!("{}/{}", self.root, named("segments", &segment));
         let answer = self.servers.call(Method::GET, &path, Bytes::new(), self.timeout).await?.ok()?;
         let mut listing: Listing = decode(&answer.body).map_err(|_| RemoteError::Garbled)?;
         listing.is_firsthand = answer.headers.contains_key(FIRSTHAND_HEADER);
-        listing.is_partial = answer.headers.contains_key(PARTIAL_HEADER);
         Ok(listing)
     }
 

@@ -15,7 +15,7 @@ use segment::{MAX_BATCH_BYTES, NodeId, Purpose};
 use serde::{Serialize, de::DeserializeOwned};
 use transport::{Callers, Party, Problem, read_body};
 
-use crate::{Error, FileName, MAX_BLOB_BYTES, Store, files::from_hex};
+use crate::{FileName, MAX_BLOB_BYTES, Store, files::from_hex};
 
 /// The code with which a store says that it lacks something. No other 404 means that.
 pub(crate) const ABSENT: &str = "absent";
@@ -23,9 +23,6 @@ pub(crate) const ABSENT: &str = "absent";
 /// Earlier releases ignore both.
 pub(crate) const OPENING: &str = "opening";
 pub(crate) const FIRSTHAND_HEADER: &str = "tally-firsthand";
-/// The query of a caller who can tell a [partial](segment::Listing::is_partial) list by this header. No other is given one.
-pub(crate) const PARTIAL: &str = "partial";
-pub(crate) const PARTIAL_HEADER: &str = "tally-partial";
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Answer = Result<Bytes, Problem>;
@@ -74,20 +71,9 @@ async fn get_excerpt(store: State<Store>, reading: Path<String>) -> Answer {
     present(store.get_excerpt(parse(&reading)?).await?.map(|excerpt| encode(&excerpt).into()))
 }
 
-async fn list_batches(
-    store: State<Store>,
-    segment: Path<String>,
-    RawQuery(query): RawQuery,
-) -> Result<impl IntoResponse, Problem> {
+async fn list_batches(store: State<Store>, segment: Path<String>) -> Result<impl IntoResponse, Problem> {
     let listing = store.list_batches(parse(&segment)?).await?;
-    if listing.is_partial && query.as_deref() != Some(PARTIAL) {
-        return Err(Error::Failed(store.unread_blocks().unwrap_or_default()).into());
-    }
-    let flags = [(FIRSTHAND_HEADER, listing.is_firsthand), (PARTIAL_HEADER, listing.is_partial)];
-    Ok((
-        AppendHeaders(flags.into_iter().filter_map(|(name, is_set)| is_set.then_some((name, "1")))),
-        encode(&listing),
-    ))
+    Ok((AppendHeaders(listing.is_firsthand.then_some((FIRSTHAND_HEADER, "1"))), encode(&listing)))
 }
 
 async fn delete_segment(store: State<Store>, segment: Path<String>) -> Result<(), Problem> {

@@ -332,11 +332,9 @@ fn an_unreadable_block_costs_only_its_batch_and_is_never_taken_for_an_absent_one
     run(folder.path(), async |store| {
         let (unread, listing) = (store.get_batch(name(1, 1)).await, store.list_batches(segment(1)).await);
         assert!(matches!(unread, Err(Error::Failed(_))), "{unread:?}");
-        assert!(
-            listing.as_ref().is_ok_and(|it| it.is_partial) && store.unread_blocks().is_some(),
-            "{listing:?}"
-        );
-        assert_eq!(held(&store, 1).await, [0, 2]);
+        assert!(matches!(listing, Err(Error::Failed(_))), "{listing:?}");
+        let readable = store.list_readable_batches(segment(1)).await.unwrap();
+        assert_eq!(Vec::from_iter(readable.runs().flat_map(|(_, run)| run)), [0, 2]);
         for index in [1, 3] {
             put(&store, name(1, index)).await.unwrap();
         }
@@ -364,7 +362,6 @@ fn batches_that_could_not_be_read_at_the_start_are_found_once_the_disk_works_aga
         let unread = store.get_batch(name(1, 4)).await;
         is_failing.store(false, SeqCst);
         assert_eq!(held(&store, 1).await, [0, 1, 2, 3, 4, 5]);
-        assert!(!store.list_batches(segment(1)).await.unwrap().is_partial);
         assert_eq!(store.get_batch(name(1, 6)).await, Ok(None));
         assert!(matches!(unread, Err(Error::Failed(_))), "{unread:?}");
     });

@@ -271,38 +271,6 @@ fn the_one_good_store_is_waited_for_and_its_batch_is_copied_before_the_seal() {
 }
 
 #[test]
-fn a_sealer_does_without_one_partial_list_but_not_two_and_logs_no_loss_by_one() {
-    for (unreadable, wiped, is_sealed) in
-        [(&[0][..], &[][..], true), (&[0, 1], &[], false), (&[0], &[S(1), S(2)], false)]
-    {
-        let (mut stage, committed) = Stage::with_a_committed_batch();
-        stage.wipe(&[wiped, KEEPERS].concat());
-        let mut sealer = stage.sealer();
-        for _ in 0..200 {
-            sealer.calls.extend(calls(&mut sealer.machine));
-            let Some(place) = sealer.calls.iter().position(|it| server_of(&it.request) != Server::Ledger)
-            else {
-                break;
-            };
-            match sealer.calls[place].request {
-                Request::List(store, _) if unreadable.contains(&store.0) => {
-                    let mut listing = segment::Listing::default();
-                    listing.is_partial = true;
-                    sealer
-                        .machine
-                        .on_reply(sealer.calls.remove(place), Some(segment::Reply::Listed(listing)));
-                }
-                _ => stage.deliver(&mut sealer, place),
-            }
-        }
-        let logs = sealer.calls.iter().any(|call| server_of(&call.request) == Server::Ledger);
-        assert_eq!(logs, is_sealed, "when {unreadable:?} cannot be read");
-        stage.run(&mut sealer, ALL);
-        assert_eq!(sealer.seal(), committed, "when {unreadable:?} could not be read");
-    }
-}
-
-#[test]
 fn a_sealer_does_not_rely_on_a_copy_that_was_wiped_before_it_made_the_second() {
     let (mut stage, mut sealer) = Stage::with_a_sealer_copying_from_the_first_store();
     let name = sealer.calls.iter().find_map(|call| match call.request {

@@ -74,21 +74,3 @@ async fn a_node_whose_disk_hangs_leaves_its_work_to_the_others() {
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn blocks_that_one_node_cannot_read_after_a_power_cut_hold_nothing_up_and_are_named() {
-    let stage = Stage::start().await;
-    stage.save_some().await;
-    stage.cluster.present().for_each(|process| process.pause());
-    stage.cluster.present().for_each(|process| process.kill());
-    // One more file of each segment, which opens and has a length, and cannot be read.
-    let batches = nodes(&stage)[0].data_folder().join("store/batches");
-    for file in Vec::from_iter(std::fs::read_dir(&batches).unwrap().map(|it| it.unwrap().file_name())) {
-        let segment = file.to_str().unwrap().split('-').next().unwrap();
-        std::fs::create_dir_all(batches.join(format!("{segment}-1000.v1/an-entry"))).unwrap();
-    }
-    stage.recover_wholly().await;
-    until_status_says(&stage, "-1000.v1").await;
-    stage.go_to(3).await;
-    stage.assert_whole(1).await;
-}

@@ -41,8 +41,6 @@ struct Source {
     puts_ended: Result<(), String>,
     /// Since the last mate was found to have ended its puts.
     was_copied: bool,
-    /// Whether it had blocks that it could not read, when it was last copied.
-    is_partial: bool,
     /// Since when it has failed, and why it did last.
     failure: Option<(Instant, String)>,
 }
@@ -52,7 +50,6 @@ pub(super) async fn keep_refilling(node: &Node) {
     loop {
         let outcome = copy_from_due_mates(node, &mut sources).await;
         *lock(&counter.refill_failure) = outcome.as_ref().err().map(ToString::to_string);
-        *lock(&counter.unread_blocks) = node.store.unread_blocks();
         counter.is_refilled.fetch_or(outcome.is_ok(), Relaxed);
         sleep(PAUSE).await;
     }
@@ -97,11 +94,6 @@ async fn copy_from_due_mates(node: &Node, sources: &mut BTreeMap<NodeId, Source>
         }
     }
     let is_refilled = node.counter.is_refilled.load(Relaxed);
-    // One such mate is a bad disk. Two may have a passing fault in common, and all the copies of some batch.
-    if !is_refilled && sources.values().filter(|it| it.is_partial).count() > 1 {
-        sources.values_mut().for_each(|it| it.due_at = it.due_at.min(Instant::now() + LIST_TIMEOUT));
-        return Err("its peers cannot read all their batches".into());
-    }
     let lacking = sources.values().filter(|it| is_refilled || !it.was_copied);
     let tolerated = if is_refilled { sources.len() / 2 } else { 0 };
     lacking.filter_map(|it| it.failure.clone()).nth(tolerated).map_or(Ok(()), |(_, why)| Err(why.into()))
@@ -124,14 +116,7 @@ async fn await_puts(node: &Node, mates: &[NodeId], sources: &mut BTreeMap<NodeId
 impl Source {
     fn new() -> Self {
         let puts_ended = Err("it has not been asked yet".into());
-        Self {
-            due_at: Instant::now(),
-            timeout: LIST_TIMEOUT,
-            puts_ended,
-            was_copied: false,
-            is_partial: false,
-            failure: None,
-        }
+        Self { due_at: Instant::now(), timeout: LIST_TIMEOUT, puts_ended, was_copied: false, failure: None }
     }
 
     async fn copy(&mut self, node: &Node, mate: NodeId, purpose: Purpose) {
@@ -155,12 +140,10 @@ impl Source {
         let settled = if is_first { self.require_settled(node).map(Some) } else { Ok(None) };
         let segments = Stores { node, timeout: LIST_TIMEOUT }.store(mate)?.list_segments().await?;
         let (store, began) = (Stores { node, timeout: self.timeout }.store(mate)?, Instant::now());
-        self.is_partial = false;
         let copying = async {
             let mut batches = Ok(());
             for segment in segments {
-                let copied = copy_batches(node, (mate, &store), segment, purpose).await;
-                batches = batches.and(copied.map(|is_partial| self.is_partial |= is_partial));
+                batches = batches.and(copy_batches(node, (mate, &store), segment, purpose).await);
                 if batches.is_err() && began.elapsed() >= self.timeout {
                     break;
                 }
@@ -212,13 +195,12 @@ async fn copy_files(node: &Node, mate: &AnyStore) -> Result<(), Setback> {
     stream::iter(lacking).map(copy).buffer_unordered(FILES_AT_ONCE).try_collect().await
 }
 
-/// Returns whether the mate's list was partial.
 async fn copy_batches(
     node: &Node,
     (from, mate): (NodeId, &AnyStore),
     id: SegmentId,
     purpose: Purpose,
-) -> Result<bool, Setback> {
+) -> Result<(), Setback> {
     let agenda = node.counter.agenda();
     let is_known = {
         let segments = &node.log.borrow().segments;
@@ -226,7 +208,7 @@ async fn copy_batches(
         let names_both = |it: &Segment| [from, node.config.id].iter().all(|id| it.open().stores.contains(id));
         let is_others = segments.get(id).is_some_and(|it| it.seal().is_none() && !names_both(it));
         if is_others || is_segment_spent(&agenda, segments, id) {
-            return Ok(false);
+            return Ok(());
         }
         segments.get(id).is_some()
     };
@@ -238,7 +220,7 @@ async fn copy_batches(
         }
         // A starting store takes that too, since the `Open` may name it for what its last disk confirmed.
         if node.counter.is_refilled.load(Relaxed) {
-            return Ok(false);
+            return Ok(());
         }
     }
     let ours = node.store.list_readable_batches(id).await?;
@@ -250,8 +232,7 @@ async fn copy_batches(
             node.store.put_batch(name, batch.bytes().clone(), purpose).await?;
             node.counter.copies.fetch_add(1, Relaxed);
         }
-        Ok::<_, Setback>(())
+        Ok(())
     };
-    stream::iter(lacking).map(copy).buffer_unordered(BATCHES_AT_ONCE).try_collect::<()>().await?;
-    Ok(theirs.is_partial)
+    stream::iter(lacking).map(copy).buffer_unordered(BATCHES_AT_ONCE).try_collect().await
 }

@@ -50,7 +50,6 @@ impl Counter {
         problems.truncate(MAX_TROUBLES_SHOWN);
         let failure = lock(&self.refill_failure).clone().filter(|_| self.is_refilled.load(Relaxed));
         problems.extend(failure.map(|why| format!("it cannot repair its store: {why}")));
-        problems.extend(lock(&self.unread_blocks).as_ref().map(|blocks| format!("{blocks}; check its disk")));
         let free = self.free_bytes.load(Relaxed);
         problems.extend((free < reserve_bytes).then(|| {
             format!("its store takes no new batches, with {} MiB free; give it a larger disk", free >> 20)
