@@ -16,11 +16,17 @@ A block whose write failed can stay unreadable on ext4 ([K10](k10-a-block-that-c
 | Fail the whole segment until all is read | One bad sector would cost all of its batches, and its puts |
 | Give a block up after some minutes | A clock cannot tell a bad sector from a long outage of shared storage |
 
-**Our first fix stalled a deployment (FA2).** It refused every list while a block was unread. A second independent test showed that one bad sector and a power cut then stopped all releases, since the seal needs every store's list.
-We had seen that, and written it down as a cost. A list is now given, and marked as partial. A seal, or a peer that starts, does without one such store, as it does without what rot has taken from one disk.
-It waits if two are partial, and a sealer also if nobody has anything of the segment. Callers of earlier releases, who would miss the mark, get an error.
+**The fix can stall a deployment (FA2), which is open.** It refuses every list while a block is unread. An independent test of `3f187e36` showed that one bad sector and a power cut then stop all releases, since the seal needs every store's list.
+They wait until an operator overwrites the block, or declares the machine lost. Nothing is lost.
 
-**Cost.** Bad sectors in one segment on two stores, or on the only store that could have a missing batch, wait for an operator. With no unread block, a miss takes two more uncontended locks.
+**An attempt at FA2 failed.** Its code is in `aa4ba8af`. A list was given, and marked as partial, and a seal or a peer that starts did without one such store. An independent test of `93e048dd` showed three losses in that:
 
-**Tests.** `batches_that_could_not_be_read_at_the_start_are_found_…` listed one batch of six without the fix. `an_unreadable_block_costs_only_its_batch_and_is_never_taken_…` replaces the test that demanded the bug, and got `None`.
-`a_sealer_does_without_one_partial_list_…` has the seal's rule.
+| | What happened |
+|---|---|
+| FF3 | An emptied node was ready without the batches that one peer could not read just then. Emptying that peer next lost the hour |
+| FF2 | With the keepers restored and one store empty, a seal passed over the only copy: 8 uploads of 20 |
+| FF7 | With two stores empty, 25 s of failed reads at the third had the hour logged as lost |
+
+It also left the stall in place if another node did not return (FF4). So it was taken back. A sound fix must tell a block that is bad for good from one that fails for a while, or have the keepers vouch for the end.
+
+**Cost.** With no unread block, a miss takes two more uncontended locks.

@@ -7,7 +7,7 @@
 //! Each ballot begins with a snapshot, which replaces the list that was taken over, and says at least as much. So the holder keeps
 //! the list short by moving lines to the [`Archive`], and then taking over from itself.
 //!
-//! The others are standbys. They copy what is committed, forward their requests, and take over from a holder that is silent or serves nobody.
+//! The others are standbys. They copy what is committed, forward their requests, and take over when the votes stand still.
 
 #[cfg(test)]
 mod freezing;
@@ -78,9 +78,6 @@ struct Book {
     standing: watch::Sender<Standing>,
     offer: watch::Sender<Option<Contents>>,
     commits: transport::Latency,
-    /// When the holder last answered us, and when another last outbid us.
-    forwarded_at: watch::Receiver<Option<Instant>>,
-    outbid_at: Option<Instant>,
 }
 
 impl Desk {
@@ -104,8 +101,6 @@ impl Desk {
             standing: watch::Sender::new(Standing::Lacks(LACKS_KEEPERS.into())),
             offer: watch::Sender::new(None),
             commits: Default::default(),
-            forwarded_at: forwarded_at.subscribe(),
-            outbid_at: None,
         };
         archive.follow(&book.contents.manifest);
         let clerk = Clerk {
@@ -138,9 +133,6 @@ impl Desk {
                 // Reads may count any process.
                 caller = keepers.caller(Name::ISSUER).with_list(list);
                 book.stand_aside();
-                if !matches!(ending, Ending::KeepersChanged) {
-                    book.outbid_at = Some(Instant::now());
-                }
                 // Two that each take longer to take over than the other waits must not outbid each other for ever.
                 (is_eager, patience) = match ending {
                     Ending::Forestalled => (false, MAX_SILENT_READS.min(2 * patience)),

@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use super::{Book, HEARTBEAT, READ_EVERY, wait};
+use super::{Book, READ_EVERY, wait};
 use crate::{
     Contents,
     clerk::{Errand, Standing},
@@ -45,12 +45,10 @@ impl Book {
                 .await?;
             let committed = reading.machine.committed();
             caller = reading.machine.into_caller();
-            let has_served = match committed {
-                Some(end) => self.copy(caller.list(), &mut copied, end).await?,
-                None => false,
-            };
-            let is_of_use = found.vote > highest && (has_served || !self.doubts_the_holder());
-            silent_reads = if is_of_use { 0 } else { silent_reads + 1 };
+            if let Some(end) = committed {
+                self.copy(caller.list(), &mut copied, end).await?;
+            }
+            silent_reads = if found.vote > highest { 0 } else { silent_reads + 1 };
             highest = highest.max(found.vote);
 
             // A peer that has all its chunks in memory goes first, since loading them can take minutes.
@@ -68,15 +66,6 @@ impl Book {
             self.stand_aside();
             self.recording(judged, sleep_until(found_at + READ_EVERY)).await?;
         }
-    }
-
-    /// Whether the holder may be out of everyone's reach, since it is out of ours. If it has outbid us, and we have not reached it
-    /// since, the fault may as well be ours, and the two of us must not take turns for ever.
-    fn doubts_the_holder(&self) -> bool {
-        let answered_at = *self.forwarded_at.borrow();
-        self.has_peers()
-            && answered_at.is_none_or(|then| then.elapsed() > 2 * HEARTBEAT)
-            && answered_at >= self.outbid_at
     }
 
     /// Answers the phones that have their verdicts, while it awaits `work`.
@@ -152,15 +141,14 @@ impl Book {
         self.has_every_line()
     }
 
-    /// Takes in `list` up to `end`, of which we already have what is `copied`. Returns whether that was more than heartbeats.
-    async fn copy(&mut self, list: &List, copied: &mut Option<End>, end: End) -> Result<bool> {
+    /// Takes in `list` up to `end`, of which we already have what is `copied`.
+    async fn copy(&mut self, list: &List, copied: &mut Option<End>, end: End) -> Result<()> {
         let is_of_list = |end: &End| list.hash_at(end.length) == Some(end.hash);
         let from = copied.filter(is_of_list).map_or(0, |it| it.length);
         if !is_of_list(&end) || end.length <= from {
-            return Ok(false);
+            return Ok(());
         }
         let news = Contents::of(list.entries(from).take((end.length - from) as usize))?;
-        let is_more = from == 0 || news.lines().len() > 0;
         // A snapshot may have several entries, and the first of them to be committed is its last.
         if from == 0 {
             self.contents.add(news);
@@ -171,6 +159,6 @@ impl Book {
             self.add_lines(news).await?;
         }
         *copied = Some(end);
-        Ok(is_more)
+        Ok(())
     }
 }

@@ -275,8 +275,7 @@ async fn a_standby_that_counts_only_three_keepers_takes_over_with_those_and_with
 async fn a_standby_that_cannot_reach_the_holder_or_the_keepers_is_not_ready() {
     let mut links = Links::default();
     let (office, [first, _]) = Office::open_with_standby(&mut links, u64::MAX).await;
-    // The standby cannot tell whose fault that is, so it takes over once.
-    let [standby, holder] = office.holder_and_standby().await;
+    let [holder, standby] = office.holder_and_standby().await;
     links.set_isolated("between issuers", true);
     office.until_status_says(standby, "an answer from the issuer that holds the register").await;
     links.set_isolated(&standby.node().name, true);
