@@ -264,6 +264,7 @@ Where a later decision replaced part of a page, this index says so.
 - [One daily work for apps and pages](one-daily-work-for-apps-and-pages.md)
 - [Rates and percentiles in a job with no room for pairs](only-wide-caps.md)
 - [The work that CI refused](the-work-that-ci-refused.md)
+- [Testing the fixes of `7b0cf15e`](testing-the-fixes-of-7b0cf15e.md)
 
 ## Mechanisms that are gone
 [Their pages](retired/README.md) are kept apart: Raft groups, watermarks and cold starts, and the ledger on Raft.

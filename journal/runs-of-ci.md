@@ -24,6 +24,11 @@ Every run, with each failure's cause. A run that passes on a commit is recorded 
 | `3908870e` | Warm, at a load of up to 160 | The build, the SDK, lints and all 1,924 of `waiting` passed. We stopped `computing` | A run of `fuzz` just before lost its logs to this one, and gave no verdict |
 | `4c3382bc` | Warm, beside a build | All 578 of `computing` passed, and `fuzz`. We stopped `deadlines` | |
 | `b229b03a` | A fresh clone, with two builds beside its own | All passed, in 1,519 s | |
+| `d3afcc8b` | A fresh clone | All passed, in 1,511 s | |
+| `d3afcc8b` | Again, cold | 1,930 of 1,931 passed in `waiting` | A thawed issuer outbid its replacement (IS1) |
+| `17524088` | Beside six builds, at a load of 160 | The build, the web package, the enclave and the doctests passed. We stopped it after 92 tests of `computing`, with no failure | Later fixes were waiting |
+| `93e048dd` | `waiting` alone, at a load of up to 350 | 2,021 of 2,025 passed | Two `f9_` tests demanded no receipt for a repeat. An upgrade did not wait for its endorsers, which was a regression. `a_group_that_is_in_no_backup_is_rebuilt_…` ran out of time with a release on its way; a rest in planning may have caused that, and is gone, but that is not shown |
+| `93e048dd` | `computing` and `deadlines`, likewise | 637 of 640 passed. We stopped `deadlines` after about 20, of which one failed | Two new assertions of the simulator were wrong for slow clocks. A store read a batch again for each repeat of its put, which failed `slow-reads`. The console's demo test met a regression of the console |
 
 The simulator's seeds 1 to 2,000 all passed on nodes at `a2f7b9e4`. That has the new rule for sealing and the mended refill, and lacks the last change to how a count reads ahead.
 At `2163fe1d`, 202 of the seeds from 2,001 on passed before we stopped them, and none failed.

@@ -722,3 +722,26 @@ A page says who found its bug: the review of `998b8ca`, an independent tester, o
 - [WB4: a retired job's sum said that phones answered which were never asked](wb4-phones-that-were-never-asked.md)
 - [WC1, WC2: an open page changed something else than it showed](wc1-wc2-an-open-page-changed-something-else.md)
 - [WC3 to WC11, WB1, WB2: what the console misstated](wc3-wb1-what-the-console-misstated.md)
+- [CA9: a job that had been amended away was "logged already"](ca9-a-job-that-was-amended-away-was-found.md)
+- [CT1, IN2, CT2, CT5: a build and some releases waited for no good reason](ct1-in2-ct2-ct5-releases-and-builds-that-waited.md)
+- [DS8: the SDKs failed over by different rules](ds8-failing-over-differed.md)
+- [FC1: a link that was followed during a shared run stopped the whole visit's check-in](fc1-a-link-ended-a-shared-run.md)
+- [FC2, FC3: an old withdrawal undid a later opt-in](fc2-fc3-an-old-withdrawal-undid-a-new-consent.md)
+- [FC4, FC5: tabs of the earlier package counted rows twice, and missed a withdrawal](fc4-fc5-tabs-of-the-earlier-package.md)
+- [FD10: only its owner could read the mirror of `tally release sync`](fd10-a-mirror-that-only-its-owner-could-read.md)
+- [FD8, FD9, FD14: three departures from HTTP](fd8-fd9-fd14-departures-from-http.md)
+- [IS2, IS3, RR4, UP3, UP5: phones got no token beside a healthy issuer](is2-is3-rr4-up3-up5-no-token-beside-a-healthy-issuer.md)
+- [IS5, IS6: a replaced issuer that thaws after others have forgotten its successor](is5-is6-an-issuer-that-thaws-after-others-forget.md)
+- [LA1: a backlog of releases took every node's only thread](la1-a-backlog-of-releases-took-the-thread.md)
+- [LA2, LA3: more reads that failed, and what was made of that](la2-la3-reads-that-fail.md)
+- [LM5, DS2: the public record held up a front's uploads](lm5-the-public-record-held-up-uploads.md)
+- [OA5: a drained group was called finished while its machines were silent](oa5-a-silent-group-was-called-finished.md)
+- [OA6: after a transfer, a job's new team could not end its pause](oa6-a-transfer-left-a-pause-behind.md)
+- [OA7: a stage whose JSON had an escape was never rolled back](oa7-a-stage-with-an-escape-was-not-watched.md)
+- [A deployment on one machine began a second log, and an endorser did not follow a move](one-machine-began-a-second-log.md)
+- [PR5: a slow clock made the audit call an honest log stale](pr5-a-slow-clock-made-the-log-stale.md)
+- [RR2, IS4, IS7: a standby signed what its own disk did not have](rr2-is4-is7-a-standby-signed-what-it-had-not-recorded.md)
+- [RR3: restarting keepers in turn stopped receipts for a second at each](rr3-a-keeper-that-returned-was-not-named.md)
+- [SD12: jobs were admitted for which phones' meters had no account](sd12-jobs-without-an-account.md)
+- [SD8: a Python app that exited after a stopped run was aborted](sd8-a-python-app-was-aborted-at-exit.md)
+- [UP4, UP6, OA2, OA3, OA4: procedures that failed in pairs](up4-up6-oa2-oa3-oa4-procedures-that-failed-in-pairs.md)
